@@ -1,6 +1,9 @@
 package api
 
-import "time"
+import (
+	"net/netip"
+	"time"
+)
 
 // Defaults of the query parameters.
 const (
@@ -51,7 +54,13 @@ type Coverage struct {
 	Regions []RegionCoverage `json:"regions,omitempty"`
 	// Labels has, by name, the present team and tier of each service in the answer that has either. Where sources disagree, commas join their values.
 	Labels map[string]Labels `json:"service_labels,omitempty"`
+	// Ranges has the widest MaxRangesShown prefixes of each service in the answer that names some. Its rows count the calls of any address
+	// in those that had no known tenant, which may be a scheduler's: one between tenants, or one whose tenant was never reported here.
+	Ranges map[string][]netip.Prefix `json:"ranges,omitempty"`
 }
+
+// MaxRangesShown bounds each list of Coverage.Ranges.
+const MaxRangesShown = 8
 
 // Wildcard stands for any run of characters, wherever a question names a service. A name
 // that a service really has means that service alone; double a wildcard to get the pattern.
@@ -170,6 +179,7 @@ const (
 	WarnLateFlows         WarningCode = "late_flows"
 	WarnPathStopped       WarningCode = "path_stopped"
 	WarnCalleeUnprobed    WarningCode = "callee_unprobed"
+	WarnInterrupted       WarningCode = "replies_interrupted"
 	WarnUncountedCalls    WarningCode = "uncounted_calls"
 	WarnEmptyBase         WarningCode = "empty_base"
 	WarnSamplesMissing    WarningCode = "samples_missing"

@@ -93,6 +93,8 @@ type Edge struct {
 	Confirmed bool `json:"confirmed"`
 	// ParkedFlows is the part of Flows that a lease source which was passed over may still move. It confirms nothing.
 	ParkedFlows int64 `json:"parked_flows,omitempty"`
+	// ParkedRequests is the same part of Requests.
+	ParkedRequests int64 `json:"parked_requests,omitempty"`
 	// LastKnown is true if the path was confirmed, and has had only parked flows for an hour.
 	LastKnown bool `json:"last_known,omitempty"`
 	// Likely says which of those an unconfirmed edge seems to be, once there is enough evidence.
@@ -110,7 +112,10 @@ type Edge struct {
 	Logged
 	// NoBackend is the part of Errors that ended at the middlebox, which had no backend in the callee's upstream.
 	NoBackend int64 `json:"no_backend,omitempty"`
-	// RequestRate is the Requests a second, over the watched time and any more from the first to the last.
+	// Durations is given if some request took over 250 ms. The Slow ones took over SlowAfterSeconds, which is absent if none can be.
+	Durations        Durations `json:"durations,omitzero"`
+	SlowAfterSeconds float64   `json:"slow_after_seconds,omitempty"`
+	// RequestRate is the Requests that are not Sampled a second, over the watched time and any more from the first to the last.
 	RequestRate float64 `json:"request_rate,omitempty"`
 	// UnrelayedSince is set if no call has got past the middlebox UnrelayedBy since then, while such calls went on. The caller is hit.
 	UnrelayedSince time.Time `json:"unrelayed_since,omitzero"`
@@ -152,10 +157,11 @@ type Relay struct {
 	Callee      string `json:"callee"`
 	Flows       int64  `json:"flows"`
 	Provisional bool   `json:"provisional"`
-	// Confirmed, ParkedFlows and LastKnown are as in an Edge.
-	Confirmed   bool  `json:"confirmed"`
-	ParkedFlows int64 `json:"parked_flows,omitempty"`
-	LastKnown   bool  `json:"last_known,omitempty"`
+	// Confirmed, ParkedFlows, ParkedRequests and LastKnown are as in an Edge.
+	Confirmed      bool  `json:"confirmed"`
+	ParkedFlows    int64 `json:"parked_flows,omitempty"`
+	ParkedRequests int64 `json:"parked_requests,omitempty"`
+	LastKnown      bool  `json:"last_known,omitempty"`
 	// Failed is the part of Flows that was refused, or had no answer.
 	Failed int64 `json:"failed"`
 	Logged

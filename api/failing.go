@@ -60,6 +60,9 @@ type Failing struct {
 	RecentRequests int64 `json:"recent_requests,omitempty"`
 	RecentErrors   int64 `json:"recent_errors,omitempty"`
 	ByRequests     bool  `json:"by_requests,omitempty"`
+	// Kind is slow if the outage is, and otherwise absent. The row then counts Slow requests, and no errors.
+	Kind       OutageKind `json:"kind,omitempty"`
+	RecentSlow int64      `json:"recent_slow,omitempty"`
 	// Ongoing is true if the caller had not been seen to recover as the range ends.
 	Ongoing bool `json:"ongoing"`
 	// Inconclusive is true if the failures have made no outage, or nothing has shown theirs to be over. It is no all-clear, and no alarm.
@@ -67,6 +70,7 @@ type Failing struct {
 	// Unrecovered is true if such a row's outage ended because its calls or their sources went away.
 	Unrecovered bool `json:"unrecovered,omitempty"`
 	// Since is when the caller's trouble began. LastFailed is the end of its last window, or of the range's last with a failure while it goes on.
+	// An answer about the whole graph may lack the latter.
 	Since      time.Time `json:"since"`
 	LastFailed time.Time `json:"last_failed,omitzero"`
 	// Ended is set once it is over, which may be after the range.
@@ -112,7 +116,7 @@ type Failing struct {
 // AsJudged returns the row with the counts that its verdict is about in place of its flows.
 func (f Failing) AsJudged() Failing {
 	if f.ByRequests {
-		f.Flows, f.Failed, f.RecentFlows, f.RecentFailed = f.Requests, f.Errors, f.RecentRequests, f.RecentErrors
+		f.Flows, f.Failed, f.RecentFlows, f.RecentFailed = f.Requests, f.Errors+f.Slow, f.RecentRequests, f.RecentErrors+f.RecentSlow
 	}
 	return f
 }

@@ -93,6 +93,8 @@ type PortForward struct {
 
 // A MarkedCall is a call as the machine that took it saw it.
 type MarkedCall struct {
-	Mark uint32    `json:"mark"`
-	Time time.Time `json:"time"`
+	Mark uint32 `json:"mark"`
+	// Onward is its mark on the way to the backend, if masquerade changed that.
+	Onward uint32    `json:"onward,omitempty"`
+	Time   time.Time `json:"time"`
 }

@@ -43,6 +43,7 @@ type SeriesAnswer struct {
 	Series []Series `json:"series"`
 	// Relays is given if one middlebox and one callee were asked about. Its flows are in no point.
 	Relays *Series `json:"relays,omitempty"`
+	Deploys
 }
 
 // A Point is a stretch of time, with the flows of all matching edges in it.
@@ -206,6 +207,8 @@ type Dependent struct {
 	// RecentRequests and RecentErrors are given instead if the row is ByRequests.
 	RecentRequests int64 `json:"recent_requests,omitempty"`
 	RecentErrors   int64 `json:"recent_errors,omitempty"`
+	// RecentSlow takes the place of RecentErrors if the row is of a slow outage.
+	RecentSlow int64 `json:"recent_slow,omitempty"`
 }
 
 // ChangesAnswer is the answer to GET /v1/changes: how the edges in a range differ
@@ -233,6 +236,7 @@ type ChangesAnswer struct {
 	// Failures are as in /v1/edges for the range. Failed flows never make a rise, so a
 	// caller's retries are listed here alone.
 	Failures
+	Deploys
 	Suggestions []string `json:"suggestions,omitempty"`
 }
 

@@ -60,11 +60,16 @@ type Outage struct {
 	Until time.Time   `json:"until,omitzero"`
 	State OutageState `json:"state"`
 	// Severity, Root, Pages and CausedBy are worked out on asking. A root is an outage that no other explains, and
-	// CausedBy has the services of those that do. Pages is true of a critical root that goes on, once its cause has had time to show.
+	// CausedBy has the services of those that do. Pages is true of a critical root that goes on, once its cause has had time to show,
+	// and until its end has settled.
 	Severity Severity `json:"severity"`
 	Root     bool     `json:"root"`
 	Pages    bool     `json:"pages"`
 	CausedBy []string `json:"caused_by,omitempty"`
+	// OrRoot has the services whose fault would give the same calls, if it is a root.
+	OrRoot []string `json:"or_root,omitempty"`
+	// MayBeRoot means that it is no root, but that its own fault would give the same calls as that of an outage in CausedBy.
+	MayBeRoot bool `json:"may_be_root,omitempty"`
 	// Regions has those of the callees whose calls went wrong.
 	Regions []string `json:"regions"`
 	// Calls and Failed count all of the service's flows in the outage's time, or its requests if ByRequests is true.
@@ -80,10 +85,11 @@ type Outage struct {
 	Unready  bool `json:"unready,omitempty"`
 	// ClosedPort means that the calls went to ports at which none has been seen to succeed. They never page.
 	ClosedPort bool `json:"closed_port,omitempty"`
-	// Excuse, if set, is a fact that would explain an unrelayed outage with nothing wrong. It then does not page.
+	// Excuse, if set, is a fact that would explain an unrelayed outage, or a middlebox's errors, with nothing wrong. It then does not page.
 	Excuse Excuse `json:"excuse,omitempty"`
 	// Coarse means that it was judged from counts by the hour, so its times are no finer.
 	Coarse bool `json:"coarse,omitempty"`
+	Cause
 	// Victims has those with most failed calls first. TotalVictims counts them before the limit.
 	Victims      []Victim `json:"victims"`
 	TotalVictims int      `json:"total_victims"`
@@ -96,7 +102,7 @@ func (o *Outage) IsExpected() bool {
 		!slices.ContainsFunc(o.Victims, func(v Victim) bool { return v.Expected == "" && v.Failed != nil })
 }
 
-// An Excuse is a recorded fact that would explain why a middlebox has stopped relaying.
+// An Excuse is a recorded fact that would explain why a middlebox has stopped relaying, or returns errors.
 type Excuse string
 
 // Callers left as the relay stopped, the middlebox's probe stopped, the relay had paused before, or a proxy has since reached another service.
@@ -105,6 +111,8 @@ const (
 	ExcuseProbeStopped Excuse = "probe_stopped"
 	ExcuseSkipsWindows Excuse = "skips_windows"
 	ExcuseRerouted     Excuse = "rerouted"
+	ExcuseTurnedAway   Excuse = "turned_away"
+	ExcuseLateRelays   Excuse = "late_relays"
 )
 
 // A Victim is a caller that an outage hurt, by one path. It stays one even if it stops calling.

@@ -18,7 +18,7 @@ type Parking struct {
 // ParkedFlows describes the flows that a cluster has parked.
 type ParkedFlows struct {
 	Flows int64 `json:"flows"`
-	// Bytes is the size of one copy of them, and BudgetBytes the setting park-budget.
+	// Bytes is the size of one copy of them, and BudgetBytes what the setting park-budget allows.
 	Bytes       int64 `json:"bytes"`
 	BudgetBytes int64 `json:"budget_bytes"`
 	// LastsSeconds is how long the rest of the budget will do, at the rate so far. It is given while more are being parked.

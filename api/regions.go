@@ -41,7 +41,7 @@ const (
 	RetireRegion RegionAction = "retire"
 )
 
-// RegionChange is the body of POST /v1/regions. It is safe to repeat.
+// RegionChange is the body of POST /v1/regions.
 type RegionChange struct {
 	Action RegionAction `json:"action"`
 	Name   string       `json:"name"`
@@ -54,6 +54,8 @@ type RegionChange struct {
 	CA    string   `json:"ca,omitempty"`
 	// Yes must go with retire.
 	Yes bool `json:"yes,omitempty"`
+	// Ticket is from POST /v1/tickets.
+	Ticket string `json:"ticket,omitempty"`
 }
 
 var regionName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,39}$`)

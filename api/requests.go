@@ -36,6 +36,20 @@ type Request struct {
 	Upstream string `json:"upstream,omitempty"`
 	// Sidecar says that the middlebox is part of the client, and Dst is only the address that the client called.
 	Sidecar bool `json:"sidecar,omitempty"`
+	// Sampled says that it is a client's span, and that others may have gone unreported. It is counted as a Sidecar's is, but
+	// is followed past a middlebox, and is left out of any window in which an access log has the same client on its path.
+	Sampled bool `json:"sampled,omitempty"`
+	// Stream says that it lasts for as long as its ends like, and so is never slow. So does the status 101.
+	Stream bool `json:"stream,omitempty"`
+	// Interrupted says that its reply broke off after a good status, and that the log does not show whether the client left or the
+	// backend failed. It is no error, and answers warn of it.
+	Interrupted bool `json:"interrupted,omitempty"`
+	// Stalled says that it stands for an open connection to Backend whose data goes unanswered, and that both ends last spoke Seconds
+	// before Time. It is then no request, but a failed witness if each end has had one owner since, and otherwise nothing.
+	Stalled bool `json:"stalled,omitempty"`
+	// SilentSeconds is for a request that Backend did not answer. It says how long before the request's start that address last did.
+	// If the address has changed hands since, or that is over an hour ago, the request counts as one with no backend.
+	SilentSeconds uint32 `json:"silent_seconds,omitempty"`
 	// The request began Seconds before Time, and both times may be off by up to PrecisionSeconds. An
 	// end is unattributed if its owner changed in between.
 	Seconds          float64 `json:"seconds,omitempty"`
@@ -53,6 +67,8 @@ func (r Request) Check() error {
 		return fmt.Errorf("status %d is over %d", r.Status, MaxStatus)
 	case !inRange(r.Seconds) || !inRange(r.PrecisionSeconds):
 		return fmt.Errorf("seconds and precision_seconds must be from 0 to %d", int(MaxRequestSeconds))
+	case !r.Backend.IsValid() && (r.Stalled || r.SilentSeconds > 0):
+		return errors.New("stalled and silent_seconds need a backend")
 	case r.Backend.Addr().IsUnspecified():
 		return errors.New("backend is no address; leave it out if there was none")
 	case r.Backend.IsValid():
@@ -71,10 +87,19 @@ func (r *FlowRequest) checkRequests() *Error {
 	return checkRecords(nil, "requests", r.Requests)
 }
 
-// Logged counts the lines of access logs that show a row. It is zero if no log does, and then only
+// Logged counts the lines of access logs, and the spans, that show a row. It is zero if none does, and then only
 // the row's connections are seen, and not its errors.
 type Logged struct {
 	Requests int64 `json:"requests,omitempty"`
 	// Errors is the part of Requests that had a status of 500 or more, or no reply.
 	Errors int64 `json:"errors,omitempty"`
+	// Slow is the part that took too long, and Sampled the part that are spans. Those may be only some of the calls,
+	// so they are in no rate, and show no call to be absent. Edges, relays and their sums have both.
+	Slow    int64 `json:"slow,omitempty"`
+	Sampled int64 `json:"sampled,omitempty"`
+}
+
+// Plus returns the sum of l and m.
+func (l Logged) Plus(m Logged) Logged {
+	return Logged{l.Requests + m.Requests, l.Errors + m.Errors, l.Slow + m.Slow, l.Sampled + m.Sampled}
 }

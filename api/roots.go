@@ -28,12 +28,16 @@ type FailingService struct {
 	Since     time.Time  `json:"since"`
 	Until     time.Time  `json:"until,omitzero"`
 	OrEarlier bool       `json:"or_earlier,omitempty"`
+	Cause
 	// Callers counts the services that fail to reach it, or are hit behind a middlebox that does. Victims
 	// names them, up to the limit, with those that fail most first.
 	Callers int      `json:"callers"`
 	Victims []string `json:"victims"`
 	// Needs has, in order, the services whose outages explain it. Those of a cycle are all roots.
 	Needs []string `json:"needs,omitempty"`
+	// OrRoot and MayBeRoot are as in the outage.
+	OrRoot    []string `json:"or_root,omitempty"`
+	MayBeRoot bool     `json:"may_be_root,omitempty"`
 	// RejectedAt has, in order, the fronts and proxies that rejected calls to it. The fault may be theirs.
 	RejectedAt []string `json:"rejected_at,omitempty"`
 	// UnrelayedBy has, in order, the middleboxes that calls for it go into and no longer come out of. No flow need fail. The fault may be theirs.

@@ -30,7 +30,7 @@ type Source struct {
 	State SourceState `json:"state"`
 	// Progress is the event time before which the source is complete.
 	Progress time.Time `json:"progress"`
-	// Reached is set for a flow source that stopped with no progress. It is how far that had got before it was declared, or the Unix epoch.
+	// Reached is set for a flow source that is declared or has stopped, and has no progress. It is how far that had got before it was declared, or the Unix epoch.
 	Reached time.Time `json:"reached,omitzero"`
 	// Stated is false if the progress is inferred.
 	Stated bool `json:"stated"`

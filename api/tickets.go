@@ -10,6 +10,7 @@ type TicketRequest struct {
 	Node     *NodeChange            `json:"node,omitempty"`
 	Upgrade  *Upgrade               `json:"upgrade,omitempty"`
 	Expected *ExpectedFailureChange `json:"expected,omitempty"`
+	Region   *RegionChange          `json:"region,omitempty"`
 }
 
 // Check returns the refusal that the request earns by its form alone, or nil.
@@ -23,8 +24,10 @@ func (r TicketRequest) Check() *Error {
 		return r.Upgrade.Check()
 	case r.Expected != nil && r == TicketRequest{Expected: r.Expected}:
 		return r.Expected.Check()
+	case r.Region != nil && r == TicketRequest{Region: r.Region}:
+		return r.Region.Check()
 	case r.Node == nil || r != TicketRequest{Node: r.Node}:
-		return Errorf(CodeInvalid, "a ticket is for exactly one of setting, source, node, upgrade and expected")
+		return Errorf(CodeInvalid, "a ticket is for exactly one of setting, source, node, upgrade, expected and region")
 	case r.Node.Action == Override:
 		return Errorf(CodeInvalid, "an override takes no ticket")
 	}

@@ -29,8 +29,8 @@ type ClaimSource struct {
 	// Forgotten is for a program that keeps each claim until a progress past its end is acknowledged. See [api.LeaseRequest].
 	// If it is zero, a cluster that lacks some of this ClaimSource's progress is told that any claim that has ended may be missing.
 	Forgotten api.Period
-	// Resumes promises that the claims of a Send that fails during a listing are sent again before any progress is stated.
-	// The listing then goes on, and need not begin again. It also promises that the program answers for its own restarts, by its
+	// Resumes promises that the claims of a Send that fails during a resync are sent again before any progress is stated.
+	// The resync then goes on, and need not begin again. It also promises that the program answers for its own restarts, by its
 	// record or with Unwatched. Otherwise ranges and claims that yield have no owner in its scope during a restart.
 	Resumes bool
 	// SharesScope is as for a LeaseSource.
@@ -42,8 +42,8 @@ type ClaimSource struct {
 	run string
 	// epoch is 0 while none is open, and revision counts the epoch's requests.
 	epoch, revision uint64
-	// listing says that the epoch has yet to state progress.
-	listing bool
+	// resync says that the epoch has yet to state progress.
+	resync bool
 	// acknowledged runs from the first progress that any cluster has taken to the last. lacking says that this epoch's had less.
 	acknowledged api.Period
 	lacking      bool
@@ -58,11 +58,11 @@ func (c *Client) NewClaimSource(name string) *ClaimSource {
 
 // IsOpen reports whether the source has an epoch. It loses that when Send or Close fails with
 // api.CodeStaleEpoch: the source was retired or opened elsewhere, or the cluster was restored or is another.
-// It also does when a Send fails during the listing, whose end would otherwise end the claims that are missing.
+// It also does when a Send fails during the resync, whose end would otherwise end the claims that are missing.
 func (s *ClaimSource) IsOpen() bool { return s.epoch != 0 }
 
-// Open begins an epoch, and with it a listing. Settling waits until Send states progress, which ends the
-// listing. What the source said before, and has not sent again by then, is sure only up to the answer's Progress.
+// Open begins an epoch, and with it a resync. Settling waits until Send states progress, which ends the
+// resync. What the source said before, and has not sent again by then, is sure only up to the answer's Progress.
 func (s *ClaimSource) Open(ctx context.Context) (api.LeaseResponse, error) {
 	if s.epoch, s.revision = 0, 0; s.run == "" {
 		s.run = rand.Text()[:16]
@@ -72,7 +72,7 @@ func (s *ClaimSource) Open(ctx context.Context) (api.LeaseResponse, error) {
 	})
 	s.leased.known = false // A repeat of an opening may have stated another.
 	if err == nil || api.CodeOf(err) == api.CodeStaleEpoch {
-		s.epoch, s.run, s.listing = answer.Epoch, "", true
+		s.epoch, s.run, s.resync = answer.Epoch, "", true
 		s.lacking = answer.Progress.Before(s.acknowledged.Until)
 	}
 	return answer, err
@@ -96,17 +96,17 @@ func (s *ClaimSource) Send(ctx context.Context, claims []api.Claim, events []api
 		}
 		lateClaims, lateEvents = appendShifted(lateClaims, answer.TooLateClaims, sent), appendShifted(lateEvents, answer.TooLate, sent)
 		if sent += size; err != nil || done {
-			if err != nil && s.listing && !s.Resumes {
+			if err != nil && s.resync && !s.Resumes {
 				s.epoch = 0
 			}
-			s.listing = s.listing && (err != nil || completeBefore.IsZero())
+			s.resync = s.resync && (err != nil || completeBefore.IsZero())
 			answer.TooLateClaims, answer.TooLate = lateClaims, lateEvents
 			return answer, err
 		}
 	}
 }
 
-// Close ends the epoch, its listing, and the source's hold on the watermarks. The claims that it has sent stand.
+// Close ends the epoch, its resync, and the source's hold on the watermarks. The claims that it has sent stand.
 func (s *ClaimSource) Close(ctx context.Context) error {
 	_, err := s.post(ctx, api.LeaseRequest{Last: true})
 	if err == nil {
@@ -123,7 +123,7 @@ func (s *ClaimSource) post(ctx context.Context, req api.LeaseRequest) (api.Lease
 	req.Source, req.Scope, req.Instance, req.Clock = s.name, s.Scope, s.Instance, time.Now()
 	req.Epoch, req.Revision, req.Probes, req.LeaseScope = s.epoch, s.revision, s.Probes, s.leased.due()
 	req.Services, req.Relist, req.Unwatched, req.Unreported = s.Services, s.Relist, s.Unwatched, s.Unreported
-	if s.listing && (req.Last || !req.CompleteBefore.IsZero()) {
+	if s.resync && (req.Last || !req.CompleteBefore.IsZero()) {
 		req.Forgotten = s.forgotten(&req)
 	}
 	answer, err := s.client.sendLeases(ctx, req, &s.chunks)

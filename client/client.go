@@ -70,6 +70,7 @@ type Client struct {
 	standbyDelay time.Duration
 	// callsPublished says that the last answer to Forwards had a published port, so more queries will follow.
 	callsPublished atomic.Bool
+	staleness      staleness
 }
 
 // ErrClearText means that a token would cross the network without TLS.

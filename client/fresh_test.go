@@ -50,3 +50,24 @@ func TestAnAnswerThatIsOldByTheReadersClockIsStale(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerAgesOnItsWayThoughAProxyDropsTheHeader(t *testing.T) {
+	t.Parallel()
+	sent := time.Now()
+	for name, tc := range map[string]struct {
+		api.Coverage
+		took  time.Duration
+		stale bool
+	}{
+		"prompt":        {api.Coverage{To: sent, AsOf: sent}, time.Second, false},
+		"slow":          {api.Coverage{To: sent, AsOf: sent.Add(time.Hour)}, 7 * time.Second, true},
+		"old and slow":  {api.Coverage{To: sent, AsOf: sent.Add(-3 * time.Second)}, 3 * time.Second, true},
+		"final":         {api.Coverage{To: sent, FinalBefore: sent, AsOf: sent}, 7 * time.Second, false},
+		"already stale": {api.Coverage{To: sent, AsOf: sent, Stale: true}, 7 * time.Second, false},
+	} {
+		body, _ := json.Marshal(api.EdgesAnswer{Coverage: tc.Coverage})
+		if why := whyStale(body, nil, sent, sent.Add(tc.took)); (why != "") != tc.stale {
+			t.Errorf("an answer that is %s gives %q", name, why)
+		}
+	}
+}

@@ -18,27 +18,27 @@ const (
 )
 
 // Init founds a cluster from the empty nodes that the configured ones have as their peers, and returns
-// its ID. If any of them knows of a cluster before the order is given, it returns that one, and founded is false.
+// its ID. If any of them knows of a cluster before the admin command is given, it returns that one, and founded is false.
 // It waits for the founders until ctx ends. One call founds at most one cluster.
 func (c *Client) Init(ctx context.Context) (id string, founded bool, err error) {
-	var order api.InitRequest
+	var adminCommand api.InitRequest
 	var obstacle error
 	for wait := initFirstWait; ; wait = min(wait*5/4, initLongestWait) {
-		answer, failure := c.askFounders(ctx, order)
+		answer, failure := c.askFounders(ctx, adminCommand)
 		switch {
 		case answer.ClusterID != "":
-			return answer.ClusterID, order.Ticket != "", nil
+			return answer.ClusterID, adminCommand.Ticket != "", nil
 		case failure != nil && !retryable(failure):
 			return "", false, failure
-		case order.Ticket == "" && answer.Ticket != "":
-			order.Ticket, wait = answer.Ticket, initFirstWait
+		case adminCommand.Ticket == "" && answer.Ticket != "":
+			adminCommand.Ticket, wait = answer.Ticket, initFirstWait
 			continue
 		case ctx.Err() == nil || obstacle == nil:
 			obstacle = cmp.Or(failure, errors.New(cmp.Or(answer.Obstacle, "the founder whose address sorts first has not saved it; see its log")))
 		}
 		select {
 		case <-ctx.Done():
-			if order.Ticket != "" {
+			if adminCommand.Ticket != "" {
 				return "", false, fmt.Errorf("the cluster may have been founded, and init is safe to repeat: %w", obstacle)
 			}
 			return "", false, fmt.Errorf("no cluster was founded: %w", obstacle)
@@ -48,8 +48,8 @@ func (c *Client) Init(ctx context.Context) (id string, founded bool, err error) 
 }
 
 // askFounders asks every configured node, since any may know of a cluster. It fails if none answers, or one refuses.
-func (c *Client) askFounders(ctx context.Context, order api.InitRequest) (first api.InitAnswer, err error) {
-	r, err := jsonRequest(api.InitPath, order)
+func (c *Client) askFounders(ctx context.Context, adminCommand api.InitRequest) (first api.InitAnswer, err error) {
+	r, err := jsonRequest(api.InitPath, adminCommand)
 	if err != nil {
 		return first, err
 	}

@@ -138,16 +138,16 @@ type LeaseSource struct {
 	// List was last called.
 	restoredAt, listed time.Time
 	answered, mustList bool
-	// relist says that List was called, and that its listing has yet to begin. Until then listing has its events.
-	// anew says that a listing which the cluster has asked for won't do: it may have other events, or be awaited no more.
+	// relist says that List was called, and that its resync has yet to begin. Until then resync has its events.
+	// anew says that a resync which the cluster has asked for won't do: it may have other events, or be awaited no more.
 	relist, anew bool
-	listing      []api.Event
+	resync       []api.Event
 	// promised says that it has sent an event that retiring it would take back, and released that one has been.
 	promised, released bool
-	// reached is the greatest progress that the program or its source has had. owed says that a listing came too early to bring all back.
+	// reached is the greatest progress that the program or its source has had. owed says that a resync came too early to bring all back.
 	reached time.Time
 	owed    bool
-	// These are from the last answer. awaitedAt is its progress, if it awaits a listing.
+	// These are from the last answer. awaitedAt is its progress, if it awaits a resync.
 	awaitedAt time.Time
 	clusterID string
 	retired   retirements
@@ -213,13 +213,13 @@ func (s *LeaseSource) reach(progress time.Time) {
 	s.released = s.released || s.owed && !s.reached.Before(s.retired.at)
 }
 
-// beginListing has the cluster await a listing, unless it does, and makes its events the pending ones.
+// beginResync has the cluster await a resync, unless it does, and makes its events the pending ones.
 //
-// Invariant: a listing has only what was given to the last List, and to Send since. What earlier calls
-// have left may have ended meanwhile, so it goes first, and the listing begins anew after it.
-func (s *LeaseSource) beginListing(ctx context.Context) (tooLate []TooLate, err error) {
+// Invariant: a resync has only what was given to the last List, and to Send since. What earlier calls
+// have left may have ended meanwhile, so it goes first, and the resync begins anew after it.
+func (s *LeaseSource) beginResync(ctx context.Context) (tooLate []TooLate, err error) {
 	if len(s.pending) > 0 {
-		s.anew, s.pending = true, without(s.pending, s.listing)
+		s.anew, s.pending = true, without(s.pending, s.resync)
 	}
 	if len(s.pending) > 0 {
 		if tooLate, err = s.flush(ctx, api.LeaseRequest{}); err != nil {
@@ -236,9 +236,9 @@ func (s *LeaseSource) beginListing(ctx context.Context) (tooLate []TooLate, err 
 		s.hear(answer)
 	}
 	s.listed, s.mustList, s.released, s.relist, s.anew = s.restoredAt, false, false, false, false
-	// Until then, a plain lease may yet turn out to have ended before its renewal. A run that knows no progress goes by an earlier one's listing.
+	// Until then, a plain lease may yet turn out to have ended before its renewal. A run that knows no progress goes by an earlier one's resync.
 	s.owed = s.retired.plain && s.reached.Before(s.retired.at) && (s.reached.After(noProgress) || !s.retired.listed)
-	s.pending, s.listing = s.retired.renew(s.listing, s.retired.plain && !s.owed), nil
+	s.pending, s.resync = s.retired.renew(s.resync, s.retired.plain && !s.owed), nil
 	return tooLate, nil
 }
 
@@ -314,18 +314,18 @@ func isPromise(e api.Event) bool {
 func (s *LeaseSource) TakeKept() (events []api.Event) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	events = slices.Concat(s.pending, s.listing)
-	s.pending, s.listing, s.listed, s.relist, s.anew = nil, nil, time.Time{}, false, s.anew || len(events) > 0
+	events = slices.Concat(s.pending, s.resync)
+	s.pending, s.resync, s.listed, s.relist, s.anew = nil, nil, time.Time{}, false, s.anew || len(events) > 0
 	return events
 }
 
-// Close sends any kept events, and ends the source's hold on the watermarks. It fails if the cluster awaits a listing.
+// Close sends any kept events, and ends the source's hold on the watermarks. It fails if the cluster awaits a resync.
 func (s *LeaseSource) Close(ctx context.Context) ([]TooLate, error) {
 	return s.send(ctx, nil, api.LeaseRequest{Last: true}, false)
 }
 
-// send takes some events, which may be a listing, and sends all that it has with final's statement.
-func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.LeaseRequest, listing bool) ([]TooLate, error) {
+// send takes some events, which may be a resync, and sends all that it has with final's statement.
+func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.LeaseRequest, resync bool) ([]TooLate, error) {
 	for i, e := range events {
 		if err := e.Check(); err != nil {
 			return nil, api.Errorf(api.CodeInvalid, "events[%d]: %v", i, err)
@@ -334,10 +334,10 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch s.reach(final.CompleteBefore); {
-	case listing:
-		s.pending, s.listing, s.relist = append(s.pending, s.listing...), slices.Clone(events), true
+	case resync:
+		s.pending, s.resync, s.relist = append(s.pending, s.resync...), slices.Clone(events), true
 	case s.relist:
-		s.listing = append(s.listing, events...)
+		s.resync = append(s.resync, events...)
 	default:
 		s.pending = append(s.pending, events...)
 	}
@@ -345,14 +345,14 @@ func (s *LeaseSource) send(ctx context.Context, events []api.Event, final api.Le
 	var earlier []TooLate
 	if s.relist {
 		var err error
-		if earlier, err = s.beginListing(ctx); err != nil {
+		if earlier, err = s.beginResync(ctx); err != nil {
 			return earlier, err
 		}
 	}
 	if !final.CompleteBefore.IsZero() || final.Last { // A program that vouches for no time may have yet to learn of some leases.
 		final.Listed = s.listed
 	}
-	// To end a listing at the cluster's own progress would promise a replay.
+	// To end a resync at the cluster's own progress would promise a replay.
 	if s.released || !final.CompleteBefore.After(s.awaitedAt) {
 		final.CompleteBefore = time.Time{}
 	}
@@ -393,7 +393,7 @@ func (s *LeaseSource) flush(ctx context.Context, final api.LeaseRequest) ([]TooL
 			continue
 		}
 		awaited = answer.MustList
-		s.anew = s.anew || beforeList && awaited && len(req.Events) > 0 // The cluster has taken them for part of a listing.
+		s.anew = s.anew || beforeList && awaited && len(req.Events) > 0 // The cluster has taken them for part of a resync.
 		for _, late := range answer.TooLate {
 			if late.Index >= 0 && late.Index < len(req.Events) {
 				tooLate = append(tooLate, TooLate{req.Events[late.Index], late.EffectiveFrom})

@@ -2,6 +2,8 @@ package client
 
 import (
 	"encoding/json"
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -28,7 +30,7 @@ func TestOfStaleAnswersTheOneWithMostDataIsTaken(t *testing.T) {
 		"it reaches more":             {reaching(1), reaching(3)},
 		"two of its nodes are":        {starting, starting, reaching(3)},
 	} {
-		var heard opinions
+		heard := opinions{shared: new(staleness)}
 		for i, answer := range answers {
 			answer.Stale = true
 			body, err := json.Marshal(answer)
@@ -39,6 +41,39 @@ func TestOfStaleAnswersTheOneWithMostDataIsTaken(t *testing.T) {
 		var got api.Coverage
 		if check(t, decodeAnswer(heard.best.body, &got)); got.WatchedSeconds != 3 {
 			t.Errorf("%s: took %+v", name, got)
+		}
+	}
+}
+
+func TestALateAnswerNeedsNoSecondOpinionJustAfterTwoWereLate(t *testing.T) {
+	late, partial := []byte(`{"as_of":"2024-05-01T03:00:00Z","stale":true}`), []byte(`{"as_of":"2024-05-01T03:00:00Z","stale":true,"partial":true}`)
+	var shared staleness
+	ask := func(bodies ...[]byte) (asked int) {
+		all := opinions{shared: &shared}
+		return 1 + slices.IndexFunc(bodies, all.add)
+	}
+	if first, second := ask(partial, late), ask(late, late); first != 2 || second != 2 {
+		t.Errorf("at first %d and %d nodes are asked", first, second)
+	}
+	shared.Store(new(shared.Load().Add(time.Hour)))
+	if whole, lacking := ask(late, late), ask(partial, late); whole != 1 || lacking != 2 {
+		t.Errorf("then %d are asked for a late answer, and %d for a partial one", whole, lacking)
+	}
+	if shared.Store(new(time.Now().Add(-stalenessLasts))); ask(late, late) != 2 {
+		t.Error("that lasts")
+	}
+}
+
+func TestLabelsAreReadWithoutTheListsUnlessAServiceIsNamedAsOne(t *testing.T) {
+	a := api.EdgesAnswer{Coverage: api.Coverage{Stale: true, Regions: []api.RegionCoverage{{Reached: true}, {Reached: true, Partial: true}}}}
+	for _, ranges := range []map[string][]netip.Prefix{nil, {"a": nil, "likely_real": nil}} {
+		a.Ranges = ranges
+		body, err := json.Marshal(a)
+		if check(t, err); ranges == nil {
+			body = body[:len(body)-1] // Only what reads the lists would notice.
+		}
+		if o := newOpinion(body); !isStale(body) || o.extent != 3 {
+			t.Errorf("stale %v and the extent %d for %s", isStale(body), o.extent, body)
 		}
 	}
 }

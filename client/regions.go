@@ -11,8 +11,11 @@ func (c *Client) Regions(ctx context.Context) (api.RegionsAnswer, error) {
 	return get[api.RegionsAnswer](ctx, c, api.RegionsPath, nil)
 }
 
-// ChangeRegion names the cluster as a region, or adds or retires another.
+// ChangeRegion names the cluster as a region, or adds or retires another. It takes effect at most once.
 func (c *Client) ChangeRegion(ctx context.Context, change api.RegionChange) error {
+	if err := c.ticket(ctx, api.TicketRequest{Region: &change}, &change.Ticket); err != nil {
+		return err
+	}
 	return c.Post(ctx, api.RegionsPath, change, nil)
 }
 

@@ -25,6 +25,9 @@ const (
 	// hedgeDelay is how long a request waits for one node before it also asks the
 	// next. A slow answer is still taken, so a large query needs no timeout.
 	hedgeDelay = time.Second
+	// A question goes to at most busyNodes that are there but have too much to do. Asking all
+	// would multiply an overload by their number, and so keep it going.
+	busyNodes = 2
 	// requestTimeout bounds a request to one node, for callers without a deadline.
 	requestTimeout = 2 * time.Minute
 	// maxRefusalBytes bounds how much of a refusal's body is read.
@@ -49,8 +52,11 @@ type throttled struct {
 
 func (t throttled) Unwrap() error { return t.error }
 
+// A Decoder takes the JSON of an answer as it came, unchecked. That spares a large one two passes.
+type Decoder func(answer []byte) error
+
 // Get decodes the JSON answer to a GET of path into answer, which may be a
-// [*json.RawMessage]. It turns to the next node when one fails or is slow.
+// [*json.RawMessage] or a [Decoder]. It turns to the next node when one fails or is slow.
 func (c *Client) Get(ctx context.Context, path string, query url.Values, answer any) error {
 	if len(query) > 0 {
 		path += "?" + query.Encode()
@@ -83,13 +89,22 @@ func (c *Client) askInTurn(ctx context.Context, nodes []string, r request, answe
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	type reply struct {
+		node string
 		body []byte
 		err  error
 	}
 	replies := make(chan reply, len(nodes))
 	var failures []error
-	var stale opinions
+	stale := opinions{shared: &c.staleness}
 	var refused refusals
+	busy := map[string]bool{}
+	noteBusy := func(node string, is bool, asked int) {
+		if is && r.method == http.MethodGet {
+			if busy[node] = true; len(busy) >= busyNodes {
+				nodes = nodes[:asked]
+			}
+		}
+	}
 	for asked := 0; len(failures) < len(nodes); {
 		var hedge <-chan time.Time
 		if stale.best.body != nil {
@@ -101,7 +116,7 @@ func (c *Client) askInTurn(ctx context.Context, nodes []string, r request, answe
 			hedge = time.After(hedgeDelay)
 			go func() {
 				body, err := c.ask(ctx, c.http, node, r)
-				replies <- reply{body, err}
+				replies <- reply{node, body, err}
 			}()
 		}
 		select {
@@ -109,6 +124,7 @@ func (c *Client) askInTurn(ctx context.Context, nodes []string, r request, answe
 			if c.router.failed(nodes[asked-1]); stale.best.body != nil {
 				return decodeAnswer(stale.best.body, answer)
 			}
+			noteBusy(nodes[asked-1], c.router.isAlive(nodes[asked-1]), asked)
 		case got := <-replies:
 			switch {
 			case got.err == nil && isStale(got.body):
@@ -120,6 +136,7 @@ func (c *Client) askInTurn(ctx context.Context, nodes []string, r request, answe
 			case stale.best.body == nil && (ctx.Err() != nil || !untrusted(got.err) && (refused.firm(got.err) || len(nodes) == 1 && !retryable(got.err))):
 				return got.err
 			}
+			noteBusy(got.node, overloaded(got.err), asked)
 			failures = append(failures, got.err)
 		}
 	}
@@ -134,14 +151,18 @@ func isStale(body []byte) bool {
 	var answer struct {
 		Stale bool `json:"stale"`
 	}
-	return bytes.Contains(body, []byte(`"stale":true`)) && json.Unmarshal(body, &answer) == nil && answer.Stale
+	return bytes.Contains(body, []byte(`"stale":true`)) && decodeLabels(body, &answer) == nil && answer.Stale
 }
 
 func decodeAnswer(body []byte, answer any) error {
 	if answer == nil {
 		return nil
 	}
-	if err := json.Unmarshal(body, answer); err != nil {
+	decode, own := answer.(Decoder)
+	if !own {
+		decode = func(body []byte) error { return json.Unmarshal(body, answer) }
+	}
+	if err := decode(body); err != nil {
 		return fmt.Errorf("the answer is not leasemap's: %w", err)
 	}
 	return nil
@@ -155,7 +176,7 @@ func (c *Client) ask(ctx context.Context, via *http.Client, node string, r reque
 		c.router.renew()
 	}
 	if why := whyStale(body, header, sent, time.Now()); why != "" {
-		body = slices.Concat(stale.Mark(body, api.Warning{Code: api.WarnStale, Message: why}))
+		body = slices.Concat(stale.Mark(body, api.Warning{Code: api.WarnStale, Message: why}.Advised()))
 	}
 	return body, err
 }
@@ -164,8 +185,10 @@ func (c *Client) ask(ctx context.Context, via *http.Client, node string, r reque
 // clocks are all behind can't tell, so an answer is fresh only if it is by the reader's clock too.
 func whyStale(body []byte, header http.Header, sent, now time.Time) string {
 	fresh, err := strconv.ParseInt(header.Get(api.FreshHeader), 10, 64)
-	if err != nil {
+	if err != nil && !stale.Ages(body) {
 		return ""
+	} else if err != nil { // A proxy has dropped the header.
+		fresh = stale.After.Milliseconds()
 	}
 	if now.Sub(sent).Milliseconds() > fresh {
 		return "This answer was slow to arrive, so flows from over 5 s ago may be missing."

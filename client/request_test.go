@@ -52,6 +52,21 @@ func TestQueryPassesOverPausedAndFailingNodes(t *testing.T) {
 	}
 }
 
+func TestAQuestionGoesToTwoBusyNodesAtMost(t *testing.T) {
+	t.Parallel()
+	var asked atomic.Int64
+	var nodes []string
+	for range 5 {
+		nodes = append(nodes, node(t, func(w http.ResponseWriter, r *http.Request) {
+			asked.Add(1)
+			refusing(api.CodeOverloaded)(w, r)
+		}))
+	}
+	if _, err := connect(t, Config{Nodes: nodes, OnlyNodes: true}).Status(t.Context()); !overloaded(err) || asked.Load() > busyNodes+1 {
+		t.Errorf("%d nodes were asked, and gave %v", asked.Load(), err) // One more may be, if a refusal was slow to come.
+	}
+}
+
 func TestANodeThatCallsItselfSlowIsAskedLast(t *testing.T) {
 	var asked atomic.Int64
 	slow := node(t, func(w http.ResponseWriter, r *http.Request) {

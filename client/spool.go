@@ -45,7 +45,7 @@ type spool struct {
 	sync func(*os.File) error
 	next uint64 // Only put uses it, and puts do not overlap.
 	// A disk that takes no writes may still be read.
-	writes, reads diskLane
+	writes, reads diskExecutor
 }
 
 // openSpool locks a directory, and returns the parcels in it, oldest first.

@@ -14,8 +14,8 @@ const spareReads = 16
 
 var errHung = errors.New("the disk does not answer")
 
-// A diskLane runs calls that may never return. While more than spare are overdue it starts no other, since each keeps a thread.
-type diskLane struct {
+// A diskExecutor runs calls that may never return. While more than spare are overdue it starts no other, since each keeps a thread.
+type diskExecutor struct {
 	patience time.Duration
 	spare    int
 
@@ -25,14 +25,14 @@ type diskLane struct {
 	owed []func()
 }
 
-func (l *diskLane) isHung() bool {
+func (l *diskExecutor) isHung() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.overdue > l.spare
 }
 
 // do returns call's error, or errHung. If call was begun but returns too late, undo follows it, unless that is nil.
-func (l *diskLane) do(call func() error, undo func()) error {
+func (l *diskExecutor) do(call func() error, undo func()) error {
 	if l.isHung() {
 		return errHung
 	}
@@ -62,7 +62,7 @@ func (l *diskLane) do(call func() error, undo func()) error {
 }
 
 // catchUp follows the return of an overdue call.
-func (l *diskLane) catchUp() {
+func (l *diskExecutor) catchUp() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for l.overdue == 1 && len(l.owed) > 0 {
@@ -76,7 +76,7 @@ func (l *diskLane) catchUp() {
 }
 
 // later leaves a call until the disk answers again, and returns false if it does now.
-func (l *diskLane) later(call func() error) bool {
+func (l *diskExecutor) later(call func() error) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.overdue > 0 {
@@ -86,7 +86,7 @@ func (l *diskLane) later(call func() error) bool {
 }
 
 // surely is do for a call that may be repeated, and must be made even if the disk hangs for a while.
-func (l *diskLane) surely(call func() error) error {
+func (l *diskExecutor) surely(call func() error) error {
 	err := l.do(call, nil)
 	if errors.Is(err, errHung) && !l.later(call) {
 		return l.surely(call)

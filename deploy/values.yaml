@@ -26,6 +26,8 @@ secrets:
   leases: leasemap-leases
   # flows.token.
   hubble: leasemap-hubble
+  # flows.token, and any files that the flags of otlp name.
+  otlp: leasemap-otlp
   # flows.token, in the host namespace, for the probes and log readers.
   probe: leasemap-probe
   # signin.key and client.secret.
@@ -135,6 +137,18 @@ hubble:
     requests: { cpu: 500m, memory: 256Mi }
     limits: { memory: 2Gi }
 
+# Takes OpenTelemetry traces at the Service leasemap-otlp, on ports 4317 and 4318.
+otlp:
+  enabled: false
+  # Any pod that reaches it can make up requests, unless this has export-token: "@/credentials/export.token".
+  # Add direct: true if programs export straight to it, and not through a Collector.
+  flags: {}
+  env: [{ name: GOMEMLIMIT, value: 1200MiB }]
+  storage: { size: 2Gi, class: "" }
+  resources:
+    requests: { cpu: 200m, memory: 256Mi }
+    limits: { memory: 1500Mi }
+
 # Readers of access logs, by name. Each runs on the machines of its nodeSelector. Those must all have the
 # proxy, since a reader that finds no file puts a notice on its windows. For example:
 #
@@ -169,7 +183,7 @@ backups:
     limits: { memory: 256Mi }
 
 monitoring:
-  # Makes a ServiceMonitor and a PrometheusRule for the Prometheus Operator, and a dashboard for Grafana's sidecar.
+  # Makes a ServiceMonitor and a PrometheusRule for the Prometheus Operator, and dashboards for Grafana's sidecar.
   enabled: false
   # The labels by which your Prometheus selects them.
   labels: {}
@@ -177,3 +191,6 @@ monitoring:
   callees: []
   # Where your copy of docs/runbook.md is, if the alerts should link to that.
   runbook: ""
+  # Turns off or tunes alerts by name. Each takes enabled, for, expr, labels and annotations, as in
+  # { LeasemapUnattributed: { enabled: false }, LeasemapNodeDown: { for: 10m, labels: { severity: critical } } }.
+  rules: {}

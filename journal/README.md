@@ -3,7 +3,9 @@
 One file for each key decision: the problem, the options with their numbers, and the wrong guesses. The figures are
 from when each decision was taken, mostly on a busy machine. [Performance](../docs/performance.md) has the current ones.
 
-Each `bug-ID.md` is about one bug: who found it, how it showed, its cause, the fix, what that cost, and its test.
+A section named *Fine points* has the corners of its rule, as of 0.6.0, which the manual leaves out.
+
+Each `bugs/ID.md` is about one bug: who found it, how it showed, its cause, the fix, what that cost, and its test.
 
 The *Kestrel load* is the simulated fleet's: 5M flows a second from 20,000 probes, among 9,000 services on 350,000
 containers, with leases up to 90 s late.
@@ -12,6 +14,8 @@ containers, with leases up to 90 s late.
 |---|---|
 | The whole | [Copy leases to every node, attribute at once, and retract](shape.md) |
 | | [The baseline, and the gain over it](baseline.md) |
+| | [A first outage, from the README alone](first-outage.md) |
+| | [Runs of releases 0.2.0 to 0.5.1](earlier-figures.md) |
 | | [The ratio to ClickHouse, measured](against-clickhouse.md) |
 | | [The work that was set aside after 0.5.0](set-aside.md) |
 | | [Settings are replicated state](settings.md) |
@@ -39,9 +43,11 @@ containers, with leases up to 90 s late.
 | | [Using names' ids again, one epoch later](freeing-names.md) |
 | | [Which leases may be refused](lease-backpressure.md) |
 | | [The table keeps room to end all that it holds](room-to-end.md) |
+| | [The lease table is partitioned, and long entries take turns](turns.md) |
 | | [Eight-byte slots for addresses](join-table.md) |
 | | [A join whose cost follows the work](join-redesign.md) |
 | | [Stage 1 on more than one core](more-cores.md) |
+| | [Taking a flow log's lead](taking-the-lead.md) |
 | | [The cost of stage 1](stage-1-cost.md) |
 | | [Rows by port, and an address's last owner](rows-by-port.md) |
 | | [A proxy is followed only as declared](following-proxies.md) |
@@ -71,9 +77,15 @@ containers, with leases up to 90 s late.
 | | [A change at the end of a range](changes-at-the-end.md) |
 | | [What a rejected call was meant for](targets-of-rejected-calls.md) |
 | | [Judging each outage once](outages.md) |
+| | [Judging large windows](judging-large-windows.md) |
+| | [When an outage began](outage-dates.md) |
+| | [What counts as evidence of an outage, and of its end](outage-evidence.md) |
+| | [Outages that the calls can't decide](outage-limits.md) |
 | | [Answers from recorded outages](answers-from-records.md) |
 | | [A proxy's backends before any window has settled](backends-in-open-windows.md) |
+| | [The deploy or place that an outage shares](causes.md) |
 | | [One page for each root, held until it is seen to end](paging.md) |
+| | [When the calls leave a page in doubt](page-or-not.md) |
 | | [The map during an outage](map-on-call.md) |
 | | [Telling a new caller from a ghost](ghosts.md) |
 | Replication | [Direct writes to reused segments](wal.md) |
@@ -82,6 +94,8 @@ containers, with leases up to 90 s late.
 | | [Judge no order by a copy that may be behind](judging-by-a-stale-copy.md) |
 | | [Placing and moving copies](placement.md) |
 | | [What grows with the cluster](scaling.md) |
+| | [Where the time goes at the fleet load](where-the-time-goes.md) |
+| | [Bytes between zones](between-zones.md) |
 | | [Falling behind, and catching up](under-pressure.md) |
 | | [Move slots by load](balancing.md) |
 | | [What a node's death costs](losing-a-node.md) |
@@ -107,6 +121,9 @@ containers, with leases up to 90 s late.
 | | [What captures and flow logs leave unsaid](capture-coverage.md) |
 | Operating | [Changing credentials under load](credentials.md) |
 | | [Edges for Prometheus](edge-metrics.md) |
+| | [A warning says what to do](advice.md) |
+| | [Questions over the Model Context Protocol](mcp.md) |
+| | [Packages and an image, with no daemon](packages.md) |
 | Testing | [A fleet whose truth is arithmetic](fleet.md) |
 | | [Simulating the whole cluster](simulation.md) |
 | | [Incidents whose truth is known](generated-incidents.md) |
@@ -133,6 +150,9 @@ containers, with leases up to 90 s late.
 | | [A zone's return, and what status says of a large fault](recovery-and-status.md) |
 | | [Why regions were switched off](regions-switch.md) |
 | | [Counting requests, which have three ends and take time](requests.md) |
+| | [Counting each span once, and never as a volume](spans.md) |
+| | [Telling slow requests from usual ones](slow-outages.md) |
+| | [An unanswered call belongs to whoever last answered](unanswered-calls.md) |
 | | [Rolling upgrades](rolling-upgrades.md) |
 | | [What broke first](roots.md) |
 | | [Runs of release 0.5.0](runs-of-0.5.0.md) |
@@ -141,9 +161,11 @@ containers, with leases up to 90 s late.
 | | [A listing is fenced and complete](fenced-listings.md) |
 | | [Every rule about fixed time goes by the source's own](own-fixed-time.md) |
 | | [Readers share work](shared-answers.md) |
+| | [What is kept for questions](kept-view.md) |
 | | [Tests in five minutes on two cores](short-tests.md) |
 | | [Sign-in that outlasts an incident](sign-in.md) |
 | | [A lease agent is sure only of what it watched](watched.md) |
+| | [A controller is known by the address that it publishes](ingress.md) |
 | | [What a lease agent states as its scope](source-scopes.md) |
 | | [Teams, tiers, zones and versions](teams.md) |
 | | [A record of services on machines with no probe](unprobed-record.md) |

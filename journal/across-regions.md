@@ -69,3 +69,13 @@ It does not keep the calls that it left to others: a pod's range is forgotten so
 
 The call is counted as far as the machine, and the machine's probe witnesses the rest. That witness raised `uncounted_calls`, which tells the reader to look for a missing probe. Dropping the warning for all witnesses between regions would
 hide a region with no probes. It is now dropped only if the caller has counted flows into that region, which costs a read in the second round when there is such a witness.
+
+## Fine points of an answer across regions
+
+A route may lead to another region's middlebox, as in a drain. Its edges go on by that one's routes, and their callers are victims of the outages of its relays. A proxy with no route is followed only in its own region. Other regions' callers are then possible at its backends, which warn with `target_unknown` if their calls fail at it. So do the backends of any middlebox whose errors only a caller's sidecar has logged.
+
+An end that is in no region's ranges, and that no lease names, is in the region `unknown`. So is the far end of an edge whose middlebox relays to several regions. A window is final only when it is final in every region. A region whose probes have all ended closes windows as far as the other regions' flows go.
+
+A copy goes on where it stopped, after a cut or the loss of a node. All leases are listed only when regions are joined, when either is restored, and when ranges change.
+
+If one of a region's lease sources is silent, the other regions park only the calls to and from that source's [scope](../docs/scopes.md), and those through that region's middleboxes.

@@ -1,11 +1,11 @@
 # Verdicts on what 0.5.0 admitted
 
 A model read the journal and the manual at c097749f, and listed the faults that they admit outside the README. These are the verdicts, which are model-labelled.
-An id such as `moves-5` means what [that bug's](bug-moves-5.md) fix had left. Unless a line says otherwise, its verdict is from reading, and no run was made for it.
+An id such as `moves-5` means what [that bug's](bugs/moves-5.md) fix had left. Unless a line says otherwise, its verdict is from reading, and no run was made for it.
 
 ## Fixed, with a test
 
-[admin-11](bug-admin-11.md), [core-12](bug-core-12.md), [faults-1](bug-faults-1.md), [members-1](bug-members-1.md), [k-29](bug-k-29.md), [k-35](bug-k-35.md), [k-80](bug-k-80.md), [k-83](bug-k-83.md), [k-85](bug-k-85.md) and [k-90](bug-k-90.md).
+[admin-11](bugs/admin-11.md), [core-12](bugs/core-12.md), [faults-1](bugs/faults-1.md), [members-1](bugs/members-1.md), [k-29](bugs/k-29.md), [k-35](bugs/k-35.md), [k-80](bugs/k-80.md), [k-83](bugs/k-83.md), [k-85](bugs/k-85.md) and [k-90](bugs/k-90.md).
 Each file has what its fix leaves. The flaky tests overtaken-query, nflog-1, nodeport-test-1, fleet-test-1, faults-2, k-68, k-71 and k-78 were fixed before 0.5.0.
 
 ## Taken up under their own ids
@@ -17,11 +17,12 @@ The README has those that are still open: old-13, k-10, k-11, k-12, k-13, k-45, 
 
 | Ids | Verdict |
 |---|---|
-| [core-7](bug-core-7.md) | Fixed |
-| [k-4](bug-k-4.md) | A real crash. It is partly fixed, and the README has the rest |
-| [k-8](bug-k-8.md), [moves-1](bug-moves-1.md), [old-7](bug-old-7.md) | They did not show in the runs that their files give |
+| [core-7](bugs/core-7.md) | Fixed |
+| [k-4](bugs/k-4.md) | A real crash. It is partly fixed, and the README has the rest |
+| [k-8](bugs/k-8.md), [moves-1](bugs/moves-1.md), [old-7](bugs/old-7.md) | They did not show in the runs that their files give |
 | record2-5 | It did not show. A probe's only node lost all packets over 1,200 bytes to and from its peers for 110 s, with `silence` at 40 s. All 160 batches counted in time, in one run |
-| storage-4 (as disks-1), k-5, [k-89](bug-k-89.md) | Open, each with a script |
+| storage-4 (as disks-1), k-5 | Open, each with a script |
+| [k-89](bugs/k-89.md) | Fixed |
 | k-7, k-48, k-49, k-55 (as k-48), k-53 (as old-8) | Open. They need the full load, and no new run was made |
 | k-54 | Its six limits are twins-14, moves-5, backup-11 and keepers-2, which are open, and members-4 and old-10, below |
 | record2-8 | No bug. `/readyz` promises a node that has caught up, and none has. A probe that stops near a hang can't be told from one that the node refuses |
@@ -52,7 +53,7 @@ The README has those that are still open: old-13, k-10, k-11, k-12, k-13, k-45, 
 | k-86 | A region that is cut off lowers rates | In `limits.py region-cut-off`, answers warn after 30 s and no fall is sure. "At least 9" of 40 probes are behind, of 20. The long cut was not run |
 | k-87 | One cluster for each region lacks the others' callers | It was sent no such flows. In `limits.py other-region`, a witness gives a warning |
 | k-92 | A cascade's first failure may be below the cut | No order by time is promised. In `limits.py cascade`, the total counts it and its `since` is the earliest |
-| k-16, k-44 | `likely` can be wrong | It is a hint that hides no row. In one run of `labels.py one-real-call`, the label had gone 20 s after a single real call. What did show is [core-10](bug-core-10.md) |
+| k-16, k-44 | `likely` can be wrong | It is a hint that hides no row. In one run of `labels.py one-real-call`, the label had gone 20 s after a single real call. What did show is [core-10](bugs/core-10.md) |
 | k-40, k-42 | A wrong flag miscounts, and unknown fields of a request are ignored | Both are documented, and programs rely on the second |
 | admin-8 | `recompute` does not compare an hour that its files cover in part | It reports that hour as not compared |
 | k-34, k-36, k-37, k-38 | Nodes share credentials, keep old ones while new ones are bad, need none on loopback, and don't encrypt backups | These are the documented bounds of trust |
@@ -62,8 +63,8 @@ The README has those that are still open: old-13, k-10, k-11, k-12, k-13, k-45, 
 
 | Ids | Verdict |
 |---|---|
-| [packets-7](bug-packets-7.md), [probe-15](bug-probe-15.md) | Fixed, with a test. The first was run only in that test |
-| k-94 | Fixed with [paths-1](bug-paths-1.md), where conntrack has the exchange. The scene `ports-of-one-class` of `test/known/lanes/limits.py` counts both its calls |
+| [packets-7](bugs/packets-7.md), [probe-15](bugs/probe-15.md) | Fixed, with a test. The first was run only in that test |
+| k-94 | Fixed with [paths-1](bugs/paths-1.md), where conntrack has the exchange. The scene `ports-of-one-class` of `test/known/lanes/limits.py` counts both its calls |
 | wires-6 | No bug. The call stays on its machine, and the proxy's onward call counts. The scene `own-call-to-loopback` has 10 flows for 10 calls |
 | k-26, k-27, packets-1, packets-10, packets-14, probe-20, agents-10, views-1 | Open. The README has each, with its script |
 

@@ -43,7 +43,7 @@ One step after another could not keep up with the clock, so inserts and a correc
 ## What it showed
 
 The guess was that a general database must pay several times as much. It need not: given the same design, and its flows in blocks of
-5 million, ClickHouse costs about what leasemap does. [Performance](../docs/performance.md#against-clickhouse) has the figures, and the target of six is missed.
+5 million, ClickHouse costs about what leasemap does. [Performance](earlier-figures.md#against-clickhouse) has the figures, and the target of six is missed.
 Most of the old ratio came from the design that ClickHouse was given.
 
 Much of [leasemap's cost](cost-of-a-flow.md) is in work that ClickHouse is spared here: 20,000 connections, a reply to each batch, and the network between copies.

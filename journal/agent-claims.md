@@ -30,7 +30,7 @@ The ledger knew when each workload surely and possibly had an address, and flatt
 | `since` is when the source first saw the holder | Not built. A node that is first seen dead, or any holder after a lost directory, would outrank its successor. Kubernetes objects use their creation |
 | A new static source's lines have no `since` | Not built. A line could then never take over a Service's address or a lease that nobody released. Starting a source is the operator's word that its lines are true now. Only after a lost directory do lines have none |
 | A pod on a dead node never yields, as in 0.4.1 | Its successor was one of two claims for as long as the pod stayed listed. It now yields as its node does |
-| A running source clamps its claims to what a new map has settled | It would close strays-8 and reopen [vouch-9](bug-vouch-9.md), in which a wrong owner was final with no notice. The source can't tell a map that should have waited for it from one that need not. strays-8 stays |
+| A running source clamps its claims to what a new map has settled | It would close strays-8 and reopen [vouch-9](bugs/vouch-9.md), in which a wrong owner was final with no notice. The source can't tell a map that should have waited for it from one that need not. strays-8 stays |
 
 ## Wrong guesses
 
@@ -51,3 +51,14 @@ Within one fleet, the change to claims altered nothing. `go test ./internal/kube
 - **What is removed leaves no time behind.** If a pod's service label or annotation is removed before the source ever sees it, nothing in the API shows that it was there. Nor does a pod of another service that a Service selected beside its own for a part of a gap. Doubting every object that may have had such a past would leave the whole fleet unnamed for each gap, so these stay known issues.
 - **A restore from before a change of settings** leaves the time from the backup to the change to nobody. 0.4.1 kept its former identities to say a part of that time again.
 - **A stop of over a minute** now leaves hosts' addresses to nobody, where 0.4.1 assumed that an address that is in both answers had stayed. A kubelet writes its node's status every 5 minutes, so a longer stop does the same to nodes' addresses.
+
+## Fine points of static lines
+
+The command keeps running, and reads the file each second. A line counts from when it is first read until it was last read. While the file is empty or has a mistake, the log names the line, the last good lines stay in force, their host names are still followed, and no progress is stated. Where addresses change hands, edit the file before the new machine starts.
+
+- **Other sources.** A line takes its address over from a Service or a plain lease that had it before. A later tenant takes it from the line, which has it back as soon as that lease ends. A line that two files have goes on when either source is retired. After a lost `--dir` nothing shows how old a line is, so an address that a Service or an earlier tenant also holds has no owner, with a notice. To give it to the line, take the line out and put it back. All this holds for a range too.
+- **Stops.** The file is a declaration, and only what the command has read counts. A line that is the same after a stop keeps its owner through it, whatever the file said meanwhile. The addresses of a line that was added, changed or taken out go to nobody for the stop. A host's addresses go to nobody if a stop, or a failure of the resolver, lasts over a minute.
+- **Ranges.** An address's own lease beats any [range](../docs/addresses.md#ranges), and a narrower range beats a wider one.
+- **Host names** need a dot, and start their line. Each is resolved every 2 s, by this machine's resolver or by `--resolver`; use the one that the callers use. An address stays a host's for a minute after the last answer that had it, or until another host's answer has it while its own does not. A lookup that fails is no answer, unless it says that the name has no address. That goes for IPv4 and IPv6 apart. One that two services' hosts give at once goes to neither.
+- **Spreadsheets.** Spaces, tabs, commas and semicolons all part the fields, and a service is one word. The file is UTF-8, or UTF-16 with a byte order mark. A heading needs a `#` before it.
+- **Names.** The source is `static`, or `static-CLUSTER`; a second file needs its own `--source`. `--local` works as [above](../docs/connecting.md#several-clusters).

@@ -28,3 +28,16 @@ Only the last was built. A count already takes its permission to close from one 
 ## What remains a limit
 
 A sender that is neither heard nor announced can't be awaited. Its flows go to the late ledger, and every view names their callers.
+
+## Fine points of announcements
+
+An announced lease source is awaited until it reports or is retired. An announced probe is listed as `declared`, and holds the windows
+from its `since` on, or all open ones if it is older than the cluster. It is [passed over](../docs/finality.md#silent-probes) as any silent probe is,
+with a notice, but not within an hour while a node is away, unless that was drained and stopped. Repeating an announcement changes nothing.
+
+A later `since` announces a new run, which is awaited whenever its predecessor ends or falls silent, and whatever that still sends. A run
+that began or was heard over 2 s before `since` is taken for the predecessor, unless it goes on for 5 minutes after. One whose clock is proved
+slow may seem to begin 10 s early. A `since` that is still in the future hides no earlier one.
+
+If an announced probe reports under another name, repeat its announcement with `"withdrawn": true`. That ends the wait, unless a later run has been announced.
+The Kubernetes source does so when its `--cluster` changes.

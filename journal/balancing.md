@@ -49,3 +49,13 @@ without most of that.
 - If a new source holds a giver back in the moment between plan and fence, no slot moves until that source goes on.
 - Nodes are taken to have the same number of cores.
 - Copies and leaders are placed by how many groups a node has and leads. Only slots follow measured load, and they make up for the rest.
+
+## Fine points of moving probes
+
+It takes its share of copies and probes by itself. The cluster keeps six hop shards for every 18 nodes, or part of 18. Added shards take
+their share of the windows from about 3 minutes later, and are never removed.
+
+Probes also move when one node carries 10% more than the mean, or 20% less: after a failure, or because some probes are
+busy. A node that needs more CPU than the others, for its shards or because it is slow, is given up to about 30% fewer flows.
+Moving starts within a second or two at a high load, and after about 30 s at a low one. An eighth of the probes move at a time, 3 s apart.
+Their acknowledgements wait about half a second, and windows close a few seconds later. Nodes are taken to be alike, so give them the same size.

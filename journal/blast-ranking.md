@@ -43,3 +43,20 @@ run only as far as they are needed, which pays for part of the new one. A radius
 A pattern becomes a set of ids, which the shards test rows against. Asking once for each member would cost a round for each of thousands, and
 filtering the whole graph at the asker costs as much as asking for all edges; neither was built. A real name wins over a pattern, so no
 question changes its meaning and no escape is needed.
+
+## Fine points of the ranking
+
+| Order | Rows |
+|---|---|
+| 1 | The path's first call is failing now, or is hit |
+| 2 | Quiet: it has stopped calling the service, or one that is itself failing or quiet |
+| 3 | The other direct callers, and longer paths with a dependence of 1% or more. Those that are confirmed or likely real come first, by dependence |
+| 4 | Faint: a dependence under 1%, or a possible call, or a quiet one to a service that is not in trouble |
+| Folded | Its strongest path goes through a *hub* with a dependence under 10%, and any other is faint. Each hub has one line. A hub has calls from at least 20 services, and from 2% of all that make calls |
+| Folded | Reached only through a likely ghost |
+
+*Dependence* is the share of a service's flows that go to the next on its path, or of its logged requests if that call has any, multiplied along the path. If half of web's flows go to cart, and 40% of cart's to the database, web depends on it by 20%. It measures traffic and not need: a service may die of a call that it seldom makes. So a confirmed direct caller is never faint or folded.
+
+To look inside the folds, filter by any name on a path (`--match dns`), list one length of path (`--distance 3`), or open the ghosts (`--ghosts`). The map draws the first paths as a tree.
+
+Paths end at a [range](../docs/addresses.md#ranges), a `node:` name and `(unattributed)`, since each is many programs: a job that uploads to `internet` does not depend on the shop that `internet` calls. A service is a range if a lease gave it a prefix in the time asked about. The answer names the ends that have callers. `--through NAME` follows one, in `blast`, `path` and `export --blast`; it takes a pattern, and may be repeated. If such an end is all that keeps `path` from finding a chain, it warns and exits 3.

@@ -1,6 +1,6 @@
 # Changes to existing tests since 4fa6b92
 
-Someone who wrote none of them read every removed or altered line, up to 7dcf193. Changes that only add a case, follow a signature or move code are left out. For the earlier ones see [old-18](bug-old-18.md).
+Someone who wrote none of them read every removed or altered line, up to 7dcf193. Changes that only add a case, follow a signature or move code are left out. For the earlier ones see [old-18](bugs/old-18.md).
 
 ## Weaker, and mended
 
@@ -30,7 +30,7 @@ Someone who wrote none of them read every removed or altered line, up to 7dcf193
 | 7d41729 | "An overtaken starter" | Until its first batch comes, it looks like a probe of a cluster that has just gone, and pausing is the safe side. The old input is still a case. The new one fails if the first batch is ignored |
 | 7e035ea | Full disks | The old test keeps its sizes. The new one's reserve is a quarter of the real one, so it is harder than real use. It fails with the old test's reserve, since the bound is in seconds and bytes, and not a share |
 | e40616e, 199714a, 16f18ef, 88d007b | The Kubernetes scenes and plays | The source no longer vouches for the time before its first list, or for an address that a stray may have had, so the scenes start earlier or give nodes ranges. A pod deleted by force holds until its deletion |
-| This review | `TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests` | It failed on an idle machine too. It asked about the pods' rounded first second, which [kube-27](bug-kube-27.md) rightly gives to nobody. It now wants nobody in that second's last nanosecond, and the pod in the next |
+| This review | `TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests` | It failed on an idle machine too. It asked about the pods' rounded first second, which [kube-27](bugs/kube-27.md) rightly gives to nobody. It now wants nobody in that second's last nanosecond, and the pod in the next |
 | d7f6921 | `TestTheEndOfARenewedTermIsNoRelease` | One case had expected views-4 |
 | 536bfa6 | The search of moves | The model drops a step that the product has dropped |
 | 388893b | `unheard_test.go` | `Absence` has a new shape. The steps and what they want are the same |
@@ -108,7 +108,7 @@ Someone who wrote none of them read every removed or altered line of a Go test. 
 | `hadOutage` | It allows a row for an outage that is over. | **Weaker, and mended.** Three deviations were enough, where the manual says five. Some stretch of it must now have five. Such a row is still allowed and not demanded, and its times are only bounded. |
 | `beliesItsCounts` | Any row passed if it said `brief`. Failures are over only after a recovery. | **Weaker, and mended:** a brief row needs five failures. The rest follows the manual, and adds that a pair with no good flow is never over. |
 | `test/finality/cluster_test.go` | A function is split, and the dialer can tell a cut. | As strict. |
-| The largest cluster's memory | The manifest requests 512 MiB, and the test reads its bound there. | **Weaker by 128 MiB.** The promise was changed after the test failed. It was not put back: [four settings were tried](bug-largest-cluster-test.md), and none kept to 384. |
+| The largest cluster's memory | The manifest requests 512 MiB, and the test reads its bound there. | **Weaker by 128 MiB.** The promise was changed after the test failed. It was not put back: [four settings were tried](bugs/largest-cluster-test.md), and none kept to 384. |
 | The witnesses' share, from 0.3 to 0.75 | A witness is sent in each window, where it was once a minute. | Stricter: exactly one in each window is wanted, which fixes the number. The bound only records the cost. |
 | The two `TestAnEmptyDiskAt…` | The others must wait for that peer alone, and get an override. | As exact, but **a promise was dropped** by 6c09df10 and 8376c8da: the cluster came back by itself. The changelog has the step. |
 | The demo's test | The page gets answers that were taken from the running demo. | The same checks. **Weaker in one way:** nothing shows that the new caller stays long enough to be read. |
@@ -123,7 +123,7 @@ Someone who wrote none of them read every removed or altered line of a Go test. 
 | Entry | Verdict |
 |---|---|
 | k-52 | Mended before: the notice is wanted in the first final answer again. |
-| [k-56, k-57](bug-k-56.md), [k-58, k-66](bug-k-58.md), [k-59, k-65](bug-k-59.md) | See their files. |
+| [k-56, k-57](bugs/k-56.md), [k-58, k-66](bugs/k-58.md), [k-59, k-65](bugs/k-59.md) | See their files. |
 | k-97 | **Mended.** The test of claims has 60 seeds again. The test of chance wants five verdicts that need earlier flows again. Its 60 seeds give four, so it has 90. The fleet's test had got back its measure of progress. |
 | k-60 | CI runs the known issues' scripts again. The three simulations still have no race detector, which has nothing to find on one goroutine. |
 | k-61, k-62 | Still weaker, as said above. The detector never covered the agent, which that test builds. |
@@ -141,9 +141,9 @@ Someone who wrote none of them read the changes to existing Go tests, checkers a
 |---|---|---|
 | `targets_test.go`, `recompute/verdicts.go` | A relay's row may be any sum of whole routes. | **Weaker.** It no longer says which routes share a row, or wants one for routes that fail only together. The old grouping was wrong (cords-7). Two planted faults, a row for the whole relay and none for quiet routes, both fail `TestQuietPorts…`. The first passes this test, and its old version had no new complaint either. |
 | `TestAfterAListARangeOwns…` | The program resumes, where it was only restarted. | **Weaker: 6be0c8ff dropped a promise.** Put back, the old test fails. After a plain restart the range now owns no unsent time, since a tenant may have come and gone in it. The manual says so, and a new test wants it. |
-| `leavers_test.go` | The busy caller stays for at least 40 s of a crash. | **Weaker.** A crash whose busy caller leaves at once is no longer played. The rule that passed it [paged falsely](bug-sirens-1.md), and the case is open as cords-5. |
+| `leavers_test.go` | The busy caller stays for at least 40 s of a crash. | **Weaker.** A crash whose busy caller leaves at once is no longer played. The rule that passed it [paged falsely](bugs/sirens-1.md), and the case is open as cords-5. |
 | `.ci/run` | Each package gets 30 minutes, where it had 10. | **Weaker on speed** only. |
-| `no-false-warning` | Its 5 s run from the first acknowledged flows. | Weaker only until those are due, and [the old rule was wrong](bug-faults-3.md) there. This is that change's second reading. |
+| `no-false-warning` | Its 5 s run from the first acknowledged flows. | Weaker only until those are due, and [the old rule was wrong](bugs/faults-3.md) there. This is that change's second reading. |
 | The rest of `test/faults` | Claims, a front and witnesses are added, and owners are cached. | Stricter. No limit, fault or old request is gone. |
 | `truth_test.go`, `recompute/claims.go`, a proxy's steady ports | The truth follows new rules of the product. | As exact, but not independent on those rules. The true owner and the bound of two thirds stand. |
 | `checkMetrics` | A page is excused if no call got through, where having no recent flows was enough. | Stricter on quiet pairs. |
@@ -164,16 +164,16 @@ Testers who wrote none of them read the changes in their parts. Those that only 
 |---|---|---|
 | `TestAnOutageShowsInTime` | It runs by itself, on its own cluster. | The same limit and checks, in easier conditions. |
 | `.ci/run upgrade` | A new step. | Stricter. In a checkout with no history it only says that it tested nothing. |
-| `TestAnOutageTakesNoCallerOfAnUnroutedPort…`, `TestOnlyCallersThatARoute…` | The first was replaced by its opposite, and the second's port got a route. | **Weaker** for real callers, which let [bells-5](bug-bells-5.md) in. |
-| `TestAfterARestartNoRangeOwnsTheUnsentTime` | All ranges lose the time. | Exact for that rule, which caused [moors-7](bug-moors-7.md). |
+| `TestAnOutageTakesNoCallerOfAnUnroutedPort…`, `TestOnlyCallersThatARoute…` | The first was replaced by its opposite, and the second's port got a route. | **Weaker** for real callers, which let [bells-5](bugs/bells-5.md) in. |
+| `TestAfterARestartNoRangeOwnsTheUnsentTime` | All ranges lose the time. | Exact for that rule, which caused [moors-7](bugs/moors-7.md). |
 | Control's `truth_test.go` | The truth doubts `for_good` claims too. | As exact, but it copies the new rule. |
 | `remainders.py retired-stale` | The program catches up first. | **Eased,** for a sound reason. |
 | `loads/days.py` | It allows as many late rows as 0.5.0 gave, and judges some logs only from the upgrade on. | **Eased.** A new double count of those logs' earlier days would pass. |
 | `TestABatchWhoseChecksumVersion5Dropped…` | An import's batch conflicts too. | Stricter on other flows. **A true repeat is no longer taken,** as the changelog says. |
 | `TestUploadsThatComeInBurstsKeepTheirRoom` | A larger room and an older upload. | The same checks, fitted to the new rule. |
-| `crews/hung-read.py` | New. | Too weak: it passed beside [hulls-5](bug-hulls-5.md). |
+| `crews/hung-read.py` | New. | Too weak: it passed beside [hulls-5](bugs/hulls-5.md). |
 | `TestNewsOfReadinessDuringAListingEndsNoOtherWord` | Replaced by the opposite rule, for moors-1. | **Eased.** nets-11 is listed again. |
-| Control's `unsent_test.go` | Its case of ranges was replaced. | Eased, which let [darns-1](bug-darns-1.md) in. |
+| Control's `unsent_test.go` | Its case of ranges was replaced. | Eased, which let [darns-1](bugs/darns-1.md) in. |
 | `lanes/limits.py first-call-in-a-large-fleet` | Any of nine calls over 7 s, for one over 5 s. | More tries, but **5 to 7 s now passes.** |
 | `TestServerThatPushesNeverBecomesTheCaller` | The case of an entry that is read in time is gone. | **Weaker.** buoys-1's fix gave that up, and the README lists it. |
 | `TestConnectionThatAMachineJoinedMidwayKeepsItsCaller` | It went with reels-8's fix. | **Weaker.** No test in CI holds buoys-7. |
@@ -187,8 +187,8 @@ Readers who had not made those choices judged both scripts wrong. Each now has a
 
 | Script | It wanted | Test | It wants |
 |---|---|---|---|
-| [kube-22](bug-kube-22.md) | 30 failed calls, which no event shows | `TestABusyCallersOtherConnectionsHideNoCallThatOnlyItsSocketShows` | All 30 at the Service and none failed, all 250 others, and `probe_blind` on every window even with `--unfiltered` |
-| [backup-16](bug-backup-16.md) | An ended source's lease of the gateway to hold after a restore | `TestARouteThatWentAfterTheBackupEndsThoughAnEndedSourceLeasedItsGateway` | No call of the former backend. The gateway has the call where its lease was sent again, nobody has it elsewhere, and the answer warns with `restored` |
+| [kube-22](bugs/kube-22.md) | 30 failed calls, which no event shows | `TestABusyCallersOtherConnectionsHideNoCallThatOnlyItsSocketShows` | All 30 at the Service and none failed, all 250 others, and `probe_blind` on every window even with `--unfiltered` |
+| [backup-16](bugs/backup-16.md) | An ended source's lease of the gateway to hold after a restore | `TestARouteThatWentAfterTheBackupEndsThoughAnEndedSourceLeasedItsGateway` | No call of the former backend. The gateway has the call where its lease was sent again, nobody has it elsewhere, and the answer warns with `restored` |
 
 ## From 6d45587f to bcd1c9ce: recorded outages
 
@@ -208,13 +208,11 @@ The fault test keeps its limits, faults and flows, and `.ci/run` is unchanged. I
 | `TestFrontsWithoutTheRoleHideNoOutage` | An outage that a front hides in every view. Its successor skips all calls to fronts and machines. |
 | `e2e/verdicts_test.go`, `pages` | Metrics that never page, or flap. It reads a root's severity, where it played scrapes against the rules. |
 | The same, `pagesForStop` | A page for the wrong middlebox of a chain. |
-| The same, `checkCalm` | A page for a healthy service whose relays came late (late-relays in the README). |
 | `e2e/unsurestops_test.go` | Edges or a radius with no warning of a stopped relay, so long as `/v1/outages` has it. |
 | `e2e/regions_incident_test.go` | A gateway whose own call is not hit behind a failing proxy. The test now wants it left out of `behind`. |
 | `test/upgrade`, `awaitJudge` | Wrong counts or answers between an upgrade and the judge's catching up. Final windows had to agree at once. |
 | `internal/tools/fleet`'s digest | A failed call into a proxy that is put on the wrong edge beyond it, or on none. |
 | `allclear/passed_on_test.go` | A sure root, with no warning, for errors that a proxy with no log may have made (sidecar-errors). |
-| `allclear/requests_test.go` | A client with four errors behind failing relays that is not hit (served-errors). |
 | `query/unsurestops_test.go` | Callers who are not hit after a silent relay's last attempt failed. The rule for silent relays asked for that; [the journal](outages.md) says why it was dropped. |
 | `query/fronts_test.go`, `chance_test.go` | No alarm for 15 failures in 115 calls, a rare caller's fifth failure, or four callers that all fail. The stories now have 30, six and six. |
 | `query/chance_test.go`, a dead service | Healthy callers among the ongoing rows, whose number was exact. |
@@ -225,4 +223,123 @@ The fault test keeps its limits, faults and flows, and `.ci/run` is unchanged. I
 
 **Not read:** new test files, but for those of `test/faults`; `internal/query`'s three deleted test files; whether `internal/outage`'s stories cover the dropped tests of the search; and the tests of every other package, `test/known` and the browser's among them. The `clusters` fleet has a new hash, and it was not checked that its flows are the same.
 
-Two planted faults of `test/faults` were widened after that reading, and nobody else has checked them. Each had found nothing to spoil in one run. The hidden brief outage now hides those of all three backends, and the relay that was never used is now given to ongoing victims too.
+## Two planted faults that were widened
+
+Each had found nothing to spoil in one run. Someone who wrote neither has checked them.
+
+| Commit | Plant | Verdict |
+|---|---|---|
+| 74254b47 | The hidden brief outage now hides those of three backends, where it hid one's | **Slightly weaker,** and rightly so: one of the three is enough. One rule makes all three due, and only in the brief bursts. The checker did not change |
+| 055c5894 | The relay that was never used is now given to ongoing victims too | **Weaker, and mended.** It repeats a relay, and the same commit added a rule against just that. So it no longer showed that a victim's path is compared with the flows. It now has that rule's name, and a new plant names a relay that no call used. The new plant has had no second reader |
+
+**Can a plant find nothing to spoil?** None is sure to find something, since the workload is random. The breaches that each plant adds were counted in one sound run of `TestPromisesHoldThroughFaults`.
+The brief outage added 94, and each of the relay's two 718. Twelve of the 124 plants added under ten. Most of those spoil what every run has, such as the closing answers or a restore's stages.
+One added none to the sample and six to the whole record, which is tried next. The plants across regions are tried only on a sample, and their margins were not counted, nor were those of parking.
+
+## From f753c04f to 21d4984c
+
+Someone who wrote none of them read the changes to `test/faults`, `test/simulation`, `test/finality`, `test/allclear` and `.ci/run`. The rename (a894a0d4) changed no number, operator or statement, by a comparison with names and texts masked. `.ci/run` only gained a step and programs.
+
+| Commit | Test | Verdict |
+|---|---|---|
+| ff714722 | `TestSlowRepliesAreAnOutageOfTheirService` | It gained a check of counts, but no longer said who is in the radius, or how surely. An empty radius passed. **Weaker, and mended:** it has both |
+| 78aa1be9 | `TestAClientWithAFewErrorsIsHitBehindFailingRelays` | It wants a victim where it wanted none, by the new rule, and as exactly. It no longer wanted the errors counted. **Weaker, and mended** |
+| 50cc4085, e7620490 | The logged histories | They gain stalled, silent and interrupted requests. The stalled ones are rightly in no total. Stricter |
+
+## The stories of outages, since f753c04f
+
+Someone who wrote none of these changes read them, and ran the 120 stories without the first and the third.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestGeneratedStoriesAreToldAsTheyHappened` | Skips counts in stories with moved ports or old addresses | Wider than it needs to be, though no earlier story lost the check. Without it only the moved port fails, twice, since the test's own sum takes no port but 9090 for a closed one. The stories of old addresses pass. Nothing checks a moved port's counts here |
+| The same | Joins a moved caller's `closed_port` row to its next | Weaker, for that new story alone. The row that pages may begin late, and a user sees two outages for one fault. Its page is also allowed 25 calls more |
+| The same | Ignores overlaps of 20 s or less in "one outage at most" | Needed where faults adjoin, since times may be 20 s out: without it only "total within a mild one" fails. But it applies to all stories, so a brief second outage inside any fault would now pass |
+| `TestSlowOutagesAreToldFromDurations` | Drops the check of counts | A gap in a new test. No generated story checks the counts of an outage that is judged from durations, not even its calls |
+
+## Two tests that failed at a load of 300
+
+A second reader agrees with both verdicts, and ran neither test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestCapturesOfDifferentTimesAreNotInMemoryTogether` | 80 files, for 40. The four that may be open at the count held 64,555 objects, against a bound of 60,000. | The same bound for each connection, so twice as many in all. With no capture freed it fails, at 378,805 against 120,000. |
+| The traced shop's dead spare | It [dies in place](spans.md), where a restarted HAProxy gained it. Its failed checks must be shown. | **Weaker** in that no proxy restarts. That was the bug `recovered-victim`, whose fix is not tried with a real proxy. |
+
+## Following advice in warnings, turns for streams and tickets for regions
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAKeptAnswerTurnsStaleAndChangesInNoOtherWay` | The wanted bytes come from `answer`, which adds the advice, and not from `encode` | Still every byte |
+| Five checks in the browser tests | "Map unknown" and "Map unhealthy" for "Cluster …", and "all of its newest calls fail" | The labels changed. The matches are still exact |
+| `TestStreamsAtWorkLeaveRoomForAHealthCheck` | Renamed. The third stream is answered, where it was refused, and the number at work is read from the crowd | Follows the fix of [k-89](bugs/k-89.md). The bound on streams at work, and that they make way, are still checked |
+| `TestSignInFromALinkHoldsThroughAnIncident` | Adds regions by `ChangeRegion`, where it posted the change | Follows a right change: that needs a ticket |
+
+## The fault test's certainty
+
+| Test | Change | Verdict |
+|---|---|---|
+| `flowlog`'s tests of clocks | Their seqs fall, where they rose. Offsets, flows and expected notices are the same | **Weaker, and [mended](#the-second-reading-of-all-changes-since-778e01a7).** They date each flow at its arrival, so with rising seqs a delayed batch [contradicted its clock](slow-clocks.md#a-clock-that-contradicts-its-own-flows), as no sound sender's can. The slow clocks would have been proved that way too, and the pattern rule left untested |
+| The fault test's `failing-listed` | A row must be over if it ended 30 s before the range's end or the probes' furthest progress, whichever is first. It was the range's end | **Weaker only where it was wrong:** time that no probe has reached shows no recovery, so `ongoing` is right there. That was [one of two breaches](fault-runs-0.6.0.md#what-could-fail-by-chance). `TestARowIsOverOnlyAfterWindowsThatWereWatched` holds both sides |
+| The plant "an outage that open windows hide" | Ends each answer's outages where its settled windows end. It hid them only in answers with no settled window, which are rare | As strict: only the rule on open windows notices it, and with that clause taken out it adds no breach. It adds 66, 100 and 116 in three records, where it added 4 and 35 in two of them |
+| The plants across regions | One that the sample does not show is tried on all answers, as for one cluster | As strict: the same lie must break the same rule |
+
+## Three tests that failed on a busy machine
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestARetiredProbeExcusesASilentGatewayOnlyIfItEverReported` | A bug in the product: the judge had lost the fix of [legs-4](bugs/legs-4.md), and missed a page. The test retired its probes after the windows were final, so it saw that only if a node judged them late | **Stricter.** It also retires them first, and then always failed without the fix |
+| `TestCommandsSayWhoIsFailingNow` | One answer was 11 s old, said so, and made its command exit with 3. Four lanes of CI were compiling with an empty cache. A stalled disk is the likely cause, and was not shown | The end-to-end tests' `run` asks again while an answer is stale, as their questions over HTTP do. With all nodes paused for 6 s in about 20, only three other tests failed, at an admin command that said to send it again, which `run` now does. The upgrade tests likewise ask again for a list of sources that was refused. **Weaker on speed** only. CI compiles, lints and fuzzes before it tests clusters, so the quick fault tests have a less busy machine too |
+| `TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests` | It failed outside CI, at a load of 140 | None to the test. CI runs it on a quiet machine |
+
+## The floor of the generated fleets
+
+`TestSourcesThatArePassedOverLeaveNoWrongOwner` asked for a true owner in three quarters of the seconds that no restore has lost: 37,975 of 50,634, of which 37,976 had one.
+Some of those are in a tenancy that yields for good, and that lived through another source's lost time. [No sound answer names them](fenced-listings.md#what-a-lost-tenant-may-have-ended).
+
+The test now leaves out those 318 seconds, which it finds from the fleet and its restores alone. Of the other 50,316, the code before the fix names 37,694, and so does the code with it.
+That is 74.9%, so a run with the old bound failed for both. The bound is now that very number, with no second to spare where there was one. The fleets with no silence keep three quarters.
+
+A doubt that lasts 600 s too long costs these fleets only 8 seconds, none of them among those that are counted, and so passes.
+`TestAClaimThatALostTenantMayHaveEndedIsOnlyPossibleUpToItsOwnEnd` fails if it lasts one second too long.
+
+## Pages in doubt
+
+[The rules](page-or-not.md) changed what is right.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The story "healthy with a bot that is turned away", and the scripts `limited-bot` | The bot arrives or turns greedy as the errors begin. It used to call as much before, and then lose most of its calls. In the story it has up to 1.5 times the busiest caller's rate, and had 3 | **Weaker:** the old bot is a shed client by its calls, and now pages. A new test wants that |
+| `TestCallersThatAreShedOneAfterAnotherPage` | The first shed caller pages too | Stricter |
+| The story "two in a region, then a third" | Wants a page for each service, and not the region's. Four others are busy | The old truth was the bug |
+
+## Taking a flow log's lead
+
+No test was eased. `flowlog`'s mock shard now passes over the steps that it had from an earlier leader, as a real one does, but only in the new tests that change leaders.
+
+## The second reading of all changes since 778e01a7
+
+Someone who wrote none of them read each change to an existing test, up to aa926ed9. New tests were not read, but for the one of slow clocks.
+
+| Test | Verdict |
+|---|---|
+| `flowlog`'s tests of clocks | **Weaker, and mended.** With falling seqs, no delayed batch there met the new comparison with an earlier `seq`. A log that doubled the delay in it passed all of that package's tests of clocks. Each queue is now also played with seqs and flows in the order of sending, and that log fails |
+| The floor of the generated fleets | As strict on the seconds that it still counts: 37,694 with the fix and without it, and the same in three runs. Of all seconds, the fix names 68,293 where 68,638 were named. Both tests fail without it |
+| The fault test's `failing-listed` | Weaker only for a range that ends past all that any probe has stated or sent, and rightly. It goes by the whole record, so it excuses nothing while probes run |
+| The plant in open windows, and those across regions | As strict. No rule, limit, fault or workload changed |
+| The story of the bot | **Weaker,** as its row says, and the page that it gave up is the known issue undecided-pages. The 120 stories also pass with the old rate of 3, but such a bot can be served more than all others, so other seeds need the new one |
+| The end-to-end tests' `run`, and the upgrade tests' list of sources | **Weaker on speed.** A command whose answers were often stale or partial would pass. The fault test's `undisturbed` still fails on one stale answer or refusal in a healthy cluster |
+| `.ci/run` | Every step and test still runs, with the same limits. `TestLargestCluster…` and the tests of clusters have a quieter machine |
+| `TestStreamsBeyondTheFilesTakeTurns…` | As strict on the bound, but it reads the server's own count, where it saw a refusal. Neither form sends a health check |
+| `TestFilteredSumsEqualFollowingEveryHop`, the retired probe, the unanswered call, the shed callers and the browser's checks | Stricter, or as strict. The first keeps its 500 seeds and adds 300 |
+| `test/simulation`, and the existing tests of `test/finality` | Unchanged |
+
+## Found by a full run on a busy machine
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestASlowServiceIsOneRootInEveryRegion` | A region missed its heartbeats under the race detector, so one command's answer was partial, said so, and exited with 3 | `run` asks again then too. **Weaker on speed** only |
+| `TestFleetIsExactAndConfirmsNoFalseCallerInEachIncident/drain` | Two final windows had 8 false edges to the gateway, in a build from before 6926596e1, which ended a loss of routes with that symptom. With 700 ms planted between adding routes and resolving them, two runs of two failed so without that fix, and neither with it. Twelve plain runs with it passed | None |
+| `.ci/run race_faults` | The 124 plants took over 2.5 hours of CPU under the race detector, and once passed the step's 25 minutes at a load of 200. No promise broke | That step plays and checks the same run, but leaves the plants to the step `test`. They only check a finished record again |
+
+Someone who wrote neither change read both, and ran no cluster. `race_faults` is **as strict on the product**: in a scratch test of the same names the parent still ran and failed under that `-skip`, and the step `test` still runs every plant, so all that is lost is the detector's watch over the plants' own code and a second record to plant in. `run` is **weaker on speed, and on passing faults**: it drops unread an answer that is wrongly or briefly stale or partial (the fault test's `undisturbed` still fails on one in a healthy cluster), but it returns only an answer that exited with 0, fails after 90 s, and repeats no change, since only questions exit with 3 and a paused node refuses an order before it acts.

@@ -30,3 +30,28 @@ The new steps joined the stages of their kind, and no stage was added. These tim
 | `parking`, `regions` | 153 s, 271 s | Beside `faults`, which took 330 s, in the third |
 
 Most of the time of a test with plants goes on checking the record again for each. The 108 plants of the main run took 490 s between them.
+
+## Fine points of tests that are run by hand
+
+The scenarios are scripts in `test/e2e/testdata`, whose lines `script_test.go` describes. Each is played in its given order, reversed and shuffled. To play another folder of scripts:
+
+```sh
+LEASEMAP_CASES=/path/to/scripts go test ./test/e2e -run AnotherFolder
+```
+
+`go test ./test/e2e -run EachIncident -each-incident` plays a drain, a cut and a reboot in four regions, on twelve nodes. Final windows must be exact, and no false caller confirmed.
+
+(cd internal/serve/web && npm ci && npm run check)    # ESLint, and tsc over the JSDoc types
+go test ./internal/serve/web                          # a real cluster in a browser; skipped unless chromium is on PATH
+LEASEMAP_SCREENSHOTS=$(mktemp -d) go test -count=1 ./internal/serve/web    # also saves pictures of the pages
+```
+
+### Real inputs
+
+| Command | Needs |
+|---|---|
+| `go test -C agent ./...` | Root, `ip`, `nft`, Kubernetes' servers, `etcd`, `helm`, `prometheus`, `promtool`, `amtool`, `prometheus-alertmanager`, `nginx`, `haproxy`, `traefik` and SeaweedFS's `weed`. A test skips without its program, unless `CI` is set |
+| `go test -C agent/test/otel .` | Nothing more. It builds OpenTelemetry's SDK and Collector, in a module of its own |
+| `go test -C agent/test/cilium .` | Nothing more. It builds Cilium's own Hubble servers, in a module of its own |
+| `LEASEMAP_EARLIER_AGENT=FILE go test -C agent ./cmd/leasemap-agent -run EarlierRelease` | Root, and an earlier release's `leasemap-agent` |
+| `LEASEMAP_SAMPLES=DIR go test ./internal/tools/records -run RealCapture` | `DIR/hubble/basic-sample-400-tcp-flows.json`, from `testdata` in the repository `cilium/hubble-otel` |

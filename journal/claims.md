@@ -74,3 +74,30 @@ An address with claims has no checkpoints, because a revision reaches back to th
 The plan was to delete listings of events, rivals after a restore and the ordering of runs, about 1,200 lines. They stay for two reasons. Senders of plain
 events still need them. And a control log keeps up to 50,000 entries after its snapshot, which replicas begin to replay at different places, so an old entry
 must apply exactly as it did. Only vacancies and rivals in answers, which no entry depends on, are gone.
+
+## Fine points of claims and epochs
+
+A claim is named by its `address`, `workload` and `id`, or by its route and `id`. Sending that name again replaces the claim for all time that has not settled, and with neither period retracts it. One that gives settled time other periods, or that would have changed an owner or a route in it, is listed under `too_late_claims`, and leaves a notice. In a listing only the second counts, and a claim may leave out its own beginning.
+
+To tell a new name from an archived one, a node may have to read its lease archive. It does so for each new claim in its first minutes, and then for about 1 in 100 for each file. That share rises if the cluster takes over 10 new claims a second, so a busy sender should count its `id`s upwards, as the agents do. An `id` that is longer than the source's earlier ones, or as long and later in byte order, needs no read. A node does not look in a damaged file.
+
+The owner or backend at time t is found like this:
+
+1. Take the claims that are possible at t. An acquire or a route event that holds counts as a sure claim since its own time.
+2. Drop those that yield. One claim is later than another if its `since` is. A claim with no `since` is later than none, and itself yields as if it began with its sure period. An event that is not `until_released` yields for good.
+3. If the rest agree on the service and its role, or on the backend, and one of them is sure, that is the answer. If none is left, a [range](../docs/addresses.md#ranges) may have an owner. Otherwise there is none.
+
+### Epochs
+
+1. Send `"open": true` with a new `run`, and with your `clock` unless that request has `complete_before`. The answer has an `epoch`, which you repeat in each later request.
+2. Send all your claims that reach past `settled_before`, and your last `ready` or `unready` for each service, in any number of requests. Settling waits for this listing.
+3. State `complete_before`, which ends the listing. From then on, send only the claims that change.
+4. On the refusal `stale_epoch`, start again. It follows a restore, a retirement, `last`, another opening, or a move to another cluster.
+
+If you were not watching for a time, and changes in it may have left no trace, send it as `unwatched`, with `from` and `until`. Its windows get the notice `leases_unwatched`, and it is a [gap](../docs/scopes.md#gaps). If you only missed some tenants' addresses, list those times in `unreported`, up to 64 different ones in a request. Each has `from`, `until` and perhaps `in`, a prefix that holds those addresses. Repeat a time for more prefixes. If you have lost your own record, send `"relist": true` in the listing.
+
+If you drop ended claims once their time is acknowledged, end each listing with `forgotten`, from the first progress that any cluster has taken to the last. You may narrow it to the time of what you have dropped, with `until` equal to `from` for nothing. A restored or empty cluster takes the part that it lacks for [lost](../docs/finality.md#after-a-restore). The agents and the Go client send it.
+
+Send one request at a time, each with a greater `revision`, so that a delayed one is refused. An opening is refused if its `complete_before` is behind the source's last statement, or if the source has stopped and its `clock` is behind that statement or the last opening. An opening with `last` needs `complete_before`.
+
+A claim that a listing leaves out is sure up to the source's former progress. It stays possible from then until the listing, unless a later tenant is sure or it is sent again. If the source had stopped, the windows that have settled since get `lease_too_late`. The events that the source had sent end at that progress, and so does an event that an early release stored with no source, if the listing claims the same. Retiring a source ends its claims at its progress, and a new listing brings them back. `last` leaves them standing. A claim with a `since` keeps its first sure instant through both, so what has yielded to it for good does not come back. That instant ends no claim of its own source, workload, service and role.

@@ -24,11 +24,11 @@ These were judged by reading. None was removed as a trial.
 
 | Kept | Why |
 |---|---|
-| The client's check of an advertised address before its first write | A node of 0.4.0 ignores `Leasemap-Cluster`. It may be of another cluster, which no upgrade step reaches, and would take this one's flows ([inputs-5](bug-inputs-5.md)) |
+| The client's check of an advertised address before its first write | A node of 0.4.0 ignores `Leasemap-Cluster`. It may be of another cluster, which no upgrade step reaches, and would take this one's flows ([inputs-5](bugs/inputs-5.md)) |
 | Forwards from a probe of 0.4.0 | Stored batches have them. They leave out some backends, so trusting them would put calls on the wrong service |
 | Readers and replay rules of earlier formats, over 1,000 lines | Data of every release must open, and replicas must apply old entries alike |
 | `restated` and `release_on_retire` | The agents no longer set them, but 0.4.1's manual describes them, and its log entries have them |
-| Tickets for orders | `/v1/tickets` is documented, and 0.4.1's orders replay through `once.Book`. Comparing a revision would be a second mechanism beside it, and would not give a copy the first one's outcome ([backup-11](bug-backup-11.md)) |
+| Tickets for orders | `/v1/tickets` is documented, and 0.4.1's orders replay through `once.Book`. Comparing a revision would be a second mechanism beside it, and would not give a copy the first one's outcome ([backup-11](bugs/backup-11.md)) |
 | The pattern rule for slow clocks, and `HeldUpClock` | Senders that don't measure still need them. The least delay over 30 s would miss short spells, and blame right clocks in an overload ([slow clocks](slow-clocks.md)) |
 | Rationing, `ConfirmClock` and standby streams | Removing any changes what happens in a fault, so it must first be measured under load |
 | `recompute`'s copies of the cluster's logic | It checks the cluster only as long as it shares none |

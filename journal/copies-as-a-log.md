@@ -33,7 +33,7 @@ A copy that is passed over still holds the fixed time to the rest's progress whi
 ## Busy addresses
 
 Claims had no checkpoints, since a revision may reach back, and an ended claim may have displaced another for good. A copy displaces nothing. So an address that has only copies
-gets checkpoints wherever the order of time and the order of arrival agree, and a revision that reaches back drops those after it. Reading the last second of 400 turns took 831 records, and now takes at most 12.
+gets checkpoints wherever the order of time and the order of arrival agree, and a revision that reaches back drops those after it. Other claims [have since got them too](turns.md#between-regions). Reading the last second of 400 turns took 831 records, and now takes at most 12.
 
 ## Measured
 

@@ -82,7 +82,7 @@ inlined by hand already. A `default.pgo` would also compile every dependency aga
 
 ## The sum is a loss
 
-With all of this, binary batches still [cost more than in 0.2.0](../docs/performance.md#against-release-020). The guess that the two had been level came from
+With all of this, binary batches still [cost more than in 0.2.0](earlier-figures.md#against-release-020). The guess that the two had been level came from
 separate runs on different VMs. Side by side on a shared VM, 15 s of `perf` at the Kestrel load gave these CPU-seconds, from one run:
 
 | | 0.2.0 | After e00da2e |

@@ -32,3 +32,16 @@ transports. In three runs of 9 s, none of 8,779 batches of 200 flows was refused
 
 In one run on a busy shared machine, `leasemap simulate` played 2,000 probes at 100,000 flows a second while its token, the certificates and the authority
 were replaced. All 10.5 million flows were acknowledged, with no refusal. The last stream left the old token about 25 s after the file changed.
+
+## Fine points of a change of credentials
+
+A node refuses a removed token at once, and closes its open streams at up to 1,000 a second. A request in progress, such as a backup, goes on to its end.
+
+If another tool makes your tokens, have it write a node's `ROLE.token` with one a line, as `NAME: TOKEN` or bare. Each needs at least 16 characters.
+Replace such a file by renaming: a node can tell that a list is cut short only if `leasemap credentials` wrote it.
+
+A certificate lasts 15 to 27 months. Up to 13 hosts expire at least 30 days apart, and more are spread over a year, so a missed renewal costs one node.
+Nodes that share one directory, as in the Kubernetes manifests, expire together. `status` and an alert warn 30 days ahead. Once a certificate has
+expired, its node fails `/readyz`, and peers and clients go round it.
+
+A node then closes any link from an old certificate within about a second, and a client any connection to one within 30 s.

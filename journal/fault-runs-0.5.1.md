@@ -1,14 +1,14 @@
 # The whole fault check, with claims, a front and witnesses
 
-The 48 runs of [the whole check](../docs/promises.md#running-the-fault-test) ran three at a time, with their flags unchanged, on one machine of 32 cores. Other work overloaded it, so they had a high priority.
+The 48 runs of [the whole check](../test/faults/README.md#running-the-fault-test) ran three at a time, with their flags unchanged, on one machine of 32 cores. Other work overloaded it, so they had a high priority.
 The nodes were those of d19930d4, so **no later fix is covered.** The test was that of c57df5a6's parent. No run was repeated to make it pass. [Earlier runs](fault-runs.md) have a file of their own.
 
 48 runs ended. 31 passed, 14 failed only by cause A, and 3 failed otherwise.
 
 ## Causes
 
-- **A: the test's truth was wrong.** It let a claim that had been ended for good hide an earlier one ([k-58](bug-k-58.md)). That gave a few flows another owner. Each such record was checked again by c57df5a6, and broke no promise.
-- **B: a bug in the product,** [which is fixed](bug-flapping-since.md).
+- **A: the test's truth was wrong.** It let a claim that had been ended for good hide an earlier one ([k-58](bugs/k-58.md)). That gave a few flows another owner. Each such record was checked again by c57df5a6, and broke no promise.
+- **B: a bug in the product,** [which is fixed](bugs/flapping-since.md).
 - **C: probably a stall of the machine,** at a load of about 600. In both of these separate clusters, acknowledgements took about 4 s from 11:08:05 on, before either fault began, and 0.1 s from 11:08:30 on. That hides the faults' first seconds, in which `delay` has missed its limit before (k-72). So these runs don't show that the limit is kept. Nothing was changed.
 
 ## Runs
@@ -68,10 +68,10 @@ The nodes were those of d19930d4, so **no later fix is covered.** The test was t
 
 | Code | Run | Load average | Result |
 |---|---|---|---|
-| d19930d4 | A trial of `kill` and `pause`, with the first version of the new checks | Not noted | **Broke** `witnessed-callers` and `failing-agrees`; see [k-58](bug-k-58.md) and [k-56](bug-k-56.md) |
+| d19930d4 | A trial of `kill` and `pause`, with the first version of the new checks | Not noted | **Broke** `witnessed-callers` and `failing-agrees`; see [k-58](bugs/k-58.md) and [k-56](bugs/k-56.md) |
 | d19930d4 | A trial of four faults, with `-isolate` | 250 | Passed |
 | d19930d4 | `go test`, twice | 200, and less | One **timed out** among its plants, having broken no promise. One passed |
 | afd0cd4c | `go test` twice, with four plants at a time | 200 to 600 | One passed. One **timed out** in the same way |
 | afd0cd4c | `go test -race`, with six at a time | 200 to 600 | Passed in 862 s, which is over CI's 12 minutes |
 | a906acb4 | `moves`, after the fix of cause B | 160 | Passed |
-| 2fa11e83 | `go test`, six times, on a disk in memory | 115 to 300 | Five passed. One **broke** `no-false-warning`, by [a fault of the test](bug-faults-3.md) |
+| 2fa11e83 | `go test`, six times, on a disk in memory | 115 to 300 | Five passed. One **broke** `no-false-warning`, by [a fault of the test](bugs/faults-3.md) |

@@ -1,6 +1,6 @@
 # The fault test across regions
 
-[The tests' page](../docs/promises.md#running-the-fault-test) has the commands and the rules.
+[The tests' page](../test/faults/README.md#running-the-fault-test) has the commands and the rules.
 
 ## The design
 

@@ -126,5 +126,5 @@ The failed runs' records were kept, but lost with the machine.
 |---|---|
 | `short`, `resize`, `silence`, `returns`, `backlog`, `senders`, `memory`, `moves`, `failover`, `outgrow`, `scan`, `streams`, `starved`, `disk-stall`, `restart-while-gone` | Nothing |
 | `disk-10mib`, `disk-hung` and `cpu-25`, in all three forms; `disk-10iops`, plain and flapping; `cpu-5-flapping` | Nothing |
-| `disk-10iops` at the control leader | `waits`: corrections took 30 s and finality 57 s. That is [whole-1](bug-whole-1.md) |
+| `disk-10iops` at the control leader | `waits`: corrections took 30 s and finality 57 s. That is [whole-1](bugs/whole-1.md) |
 | `cut-off`, `links-stall`, and `cpu-5` plain and at the control leader, at a load average of 110 to 287 | `waits`: new edges took 2.18, 2.71, 2.31 and 2.19 s at p99, against 2 s, and corrections 18.8 s under `cpu-5`. The second and the last also broke `no-storm` |

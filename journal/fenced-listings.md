@@ -55,13 +55,15 @@ since, though nothing had been lost: 4 of 30 seeds. A listing that only confirms
 It first stood only until the time of the restore was fixed, so a request with no `cluster_id` that was delayed for over 30 s brought a tenant back (fence-1).
 Now a start from before the restore stays in doubt for good, if its source has listed since. The source is asked to list, or the lease gets a rival if it has stopped, and the answer has `send_again`.
 Keeping the whole fence for good was rejected: a restart's first request has no id, and would be no part of its listing months later.
-A source that began after the backup and repeats no id never lists, which is the case below.
+A source that began after the backup and repeated no id never listed. Now it does if `--await-leases` names it, or with `--replacing` if it is first heard before the restore has settled. It may end in place of that, as one that had stopped may.
+Asking every such source was built first. But a new sender that never lists then holds settling for good, and the fault test of regions starts some right after a restore, with earlier acquires. So the unannounced source stays a known issue.
+Taking its first request for one to another cluster was tried first, and a job that sends once could then not close.
 
 ## An empty cluster, and a sender that repeats no `cluster_id`
 
 This is a limit. An empty cluster gets heartbeats from a source. In one history the source is new, and has no leases. In the other it has sent its
 leases to an earlier cluster. The requests are the same. The cluster names no tenant, so those flows are unattributed. A range of another source that covers the address gets them, as it does for any machine that no source reports.
-That claims the first history, so a review confirmed the limit only where no range covers the address. The rest is the known issue backup-5.
+The answer then [says what that range stands for](unwatched-time.md#a-range-with-no-scope-inside-it), and `--replacing` supplies the fact.
 The test is `TestAnEmptyClusterAsksOnlyASenderThatRepeatsClusterIDToList`.
 
 ## What a lost tenant may have ended
@@ -72,9 +74,18 @@ it is revised to yield otherwise or to begin later. A repeat or a new label show
 After a restart of a source with no scope, that is a limit. A line yields for good from 10 s, and the scheduler is away from 100 to 200 s. In one history its tenant had that address from 120 to 150 s, and ended the line.
 In the other none did. The requests are the same, and from 200 s on the answer is no owner, with a notice. `TestAClaimThatALostTenantMayHaveEndedIsOnlyPossibleUntilItIsRevised` asserts that after a restore, and `TestARestartWithNoScopeLeavesALastingClaimToNobodyWithANotice` after a restart.
 
-That holds for claims with no end. Doubting those that state one too gave no wrong owner in the generated fleets, but left 37,845 of 50,634 watched seconds
-their owner, against 37,976, and `TestSourcesThatArePassedOverLeaveNoWrongOwner` asks for three quarters. They are still believed, which is a known issue.
+That holds for a claim that states its end too, up to that end. In the generated fleets it costs 345 of 108,000 seconds their owner.
+A first version (09bccc7e) was not merged, since its test credited the cluster with whatever its model lost to the same doubt. [The exception now comes from the generated truth](changed-tests.md#the-floor-of-the-generated-fleets).
 
 A plain acquire yields for good too, but nearly every lease of a sender of events is one. Doubting them would leave them all without an owner for life after each restore,
 so a listed one is believed. So is the later of two sources' plain acquires of one address. Each has two histories with the same requests, but the answer claims one of them.
 They therefore stay known issues, and are no limits.
+To claim neither, a plain acquire could never end another source's lease, which is the first rule of ownership and what a sender with no releases relies on. `until_released` is the missing fact, and only the sender has it.
+
+## Fine points of the Go client's listing
+
+What `List` leaves out ends where the source had got, even if an earlier call had it. With a zero time, the listing goes on until a `Send` states one. After a restart, what it leaves out from after its time is decided by a second `List`, for which settling waits. So is what a delayed request of the earlier run brings after the `List`; during it, such a request counts for nothing. A service whose readiness is left out is neither ready nor unready until a later word. It brings back what a retirement took.
+
+Tenants may have come and gone during a restart. So from the program's last progress to its `List`, ranges and [claims that yield](../docs/addresses.md#claims), such as static lines, have no owner [in its scope](../docs/scopes.md#gaps), and that time gets `leases_unwatched`. Without `SetLeaseScope` that is every address. Don't call `Close` for a restart: the stop then settles with those owners, and gets only the notice. A program that goes on from a durable cursor, and so loses no event, sets `Resumes` and need not list as it starts, unless its source has been retired since it last listed.
+
+`Close` fails while the cluster awaits a listing, unless the earlier sender had closed too, or the cluster has nothing of the source. The leases then stand as they were sent.

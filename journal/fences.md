@@ -111,3 +111,29 @@ Restarts are far more common, and only the second row has two nodes lost at once
 SIGTERM or after a minute would shorten the exposure by that minute alone, make crashes in it
 wait, and add a threshold. A fence that expires would rest saved data on clocks. So it stays: the
 status names the keeper, and an override loses nothing unless the disk is old later.
+
+## Fine points of the wait after a restart
+
+A restarted node can't tell by itself whether its disk is an old one. So it asks every node with which it shares a
+group, and the roster's voters unless they have a leader. It need not ask one that the others have recorded as out, which takes up to 5 s of silence. That node then counts
+in no quorum until the other holders of its groups have recorded its return. Nor need it ask a silent node about a group
+in which it has no vote, because its copy has moved away or is still arriving, while that group has a leader.
+
+A node records only one peer as out at a time, and only while the other holders answer. So it waits if two are
+unreachable, or if one went away at about the time that it restarted. It says so:
+
+The same command ends a wait to record a node's return. On three nodes, that wait stops writes if a second node died, or its disk hung,
+while the first was out, even though two are up again. An override loses nothing unless that disk really is old, as after a rollback to a snapshot of the machine.
+
+## Fine points of the searches
+
+The real rules of the [check at each start](../docs/formats/replication.md#the-check-at-each-start) run on three nodes, through every order of questions, answers, syncs, power cuts, old disks and beliefs about who is gone, up to some bounds. A small model stands in for Raft, with one group and one write. The search fails with a shortest story if that write can be lost, or if the nodes can't recover. It covers no empty disk and no override; the simulation has those.
+
+A second search has four members and two groups, which are placed anew twice. It takes one node's real rules through every order of placements, changes of voters, late reports to the roster, dropped copies, a fence and an old disk. Messages and syncs take no time there, and the node learns the newest roster as it starts. `-moves` and `-members` set its bounds. Another test takes the roster through random histories, and checks that whoever must vouch for a fence was a keeper at any lifting of it.
+
+The first searches about 1 million states by default, and 26 million when `CI` is set. To choose the bounds:
+
+```sh
+# 2 restarts, of which one may give A and then one B an old disk; 3 fences, of C only; no delayed message.
+go test ./internal/cluster/diskcheck -run Loses -v -bounds '2 AB 3 C 0'
+```

@@ -125,3 +125,27 @@ The dearest fleets all have leases that are always very late. Their corrections 
 
 Runs before d3ded67 timed their last corrections behind the closing request, which has up to 90 s of lease events at once. That request
 now waits for them. `--scenario corrections` is what measures such a burst.
+
+## Fine points of the shapes
+
+`leasemap bench` and `leasemap simulate` play one model of a fleet, and the benchmark checks every final window against what that fleet really did. Every fleet has 9,000 services on 350,000 containers, about 300,000 edges, a gateway, and a redeploy of 20,000 containers every 5 minutes. `--shape` sets the rest. `--shape drawn --seed N` draws each trait, and the benchmark prints what it drew.
+
+| Trait | `kestrel` | Other shapes | `drawn` |
+|---|---|---|---|
+| A container lives | 3 hours | `churn`: 5 minutes | 5 minutes to 3 days |
+| Jobs | None | `jobs`: 1,000 that live 0.3 s, on 20% of flows | In 2 of 3: lives of 0.3 to 60 s, up to 3,300 starts a second, on up to 20% |
+| Jobs with a new service name each | None | | In half: up to 20 a second |
+| Leases are late by | 0 to 90 s | `churn`: 85 to 90 s | From under 1 s, to always 85 s or more. In half they come in bursts, up to 30 s apart |
+| Skew of flows over edges, as an exponent | 0.9 | `uniform`, `churn`: 0 | 0, or 0.3 to 1.3. A hot key in 1 of 5 |
+| A direct edge lasts | For ever | `churn`: 2 minutes | In half: 2 minutes to an hour |
+| Strangers: never leased, rarely seen twice | None | `strangers`: on a third of flows, half IPv6 | In half: on up to a third |
+| IPv6 | None | `ipv6`: all | In a quarter: 10% to all |
+| Networks and outside ranges | None | `clusters`: 8 and 10,000 | In another quarter: up to those |
+| Failed flows | None | `clusters`: 2% | Up to 5% |
+| Proxies, and flows into them | 46, 1.5% | | Up to 901 and 15% |
+| Flows in a batch | 250 | | 200 to 10,000. In 1 of 5, one probe sends a fifth |
+| A probe lives | For ever | | In half: 5 minutes to a day. Half of those vanish without `last` |
+
+Corrections reach their full load only once the latest leases arrive, so give a run at least 2 minutes. Probes that vanished are ended as the run ends, so that its windows can be checked. A test pins the flows and leases of `kestrel` and `clusters`, so their figures compare across releases.
+
+`--lease-outage 10m` keeps the lease source down at first, with 290 events a second, and times how long after its return settling is back where it would have been. `--outage-speed 30` shortens the wait. That leaves the same flows, windows and missing events, but in 30 times fewer blocks, so take figures at the default speed.

@@ -50,3 +50,14 @@ Envoy and Istio were not run, as there is no build of them in Debian or conda-fo
 
 On one core of a busy machine, `BenchmarkParse` took 0.7 µs a line for nginx, 0.9 for ingress-nginx in CRI's wrapper, 1.0 for HAProxy, 0.9 for Envoy, 1.2 for Istio's text, and 3.7 for
 Traefik's 800 bytes of JSON. `BenchmarkFollow`, which also reads, encodes and syncs, did 1.07 million nginx lines a second.
+
+## A writer that does not append
+
+A second HAProxy [writes over its log from the start](spans.md#measured). The reader knew that only while it ran, so the cursor now keeps the file's last line and its place. The last kilobyte had served, and took a writer inside it for a truncation.
+That missed a writer that had passed the line during the stop, or began before the first start. So a file that has not yet been seen to grow, and whose time changes, is blind too.
+Doing so for every file was rejected: a write sets the time before the size, and a network file system sets it later.
+
+## Ending after a kill
+
+A killed run may have sent records that are later than the progress of the next, which trails by `--delay`. The cluster then can't tell that it is the earlier one, and awaits it. So the checkpoint keeps the newest record's time, and a run that ends states progress past it.
+The trace agent also ends without its wait for retries. That alone was the first guess, and left the bug after any span.

@@ -49,3 +49,17 @@ one run on a shared machine. All three nodes' edges were then exact, and 636,000
 A simulated cluster plays jobs whose ids are used again, through partitions, old disks and changes of
 retention, and asks from copies of the table that have stopped following. Five faults were planted in
 the epochs, the grace and the backpressure, and each failed a test.
+
+## Fine points of names and readiness
+
+A cluster holds up to 4,194,303 service names at a time, which with 30 days of retention is 1.5 new ones a second. `leasemap status` gives the number.
+
+A name is freed 2 to 4 hours after its last lease and route have left retention. A lease that was never ended and a route that was never removed keep their names. A name that comes back later is a new service: it has no role and is not unready. The names of lease sources, and ports whose routes were removed, are freed in the same way.
+
+At the limit, a request with a new name is refused with 400, and lowering `retention` makes room within seconds. While names are being freed the answer is 429. That includes a cluster that release 0.2.0 filled, or one restored from its backup, which first reads its lease archive once.
+
+### Services with no ready workloads
+
+The events `unready` and `ready` say that a service has no ready workloads, or has some again. They change no owner, and are never too late.
+
+A service counts as unready when every source that has spoken of it says so, and no other source holds a lease for it. At one instant `ready` wins, and retiring a source ends its say. For a time more than a few minutes before `final_before`, the check for other sources' leases sees only those that still hold.

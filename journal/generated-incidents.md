@@ -42,7 +42,7 @@ Three more tests, `TestGeneratedOutages…`, have callers that give up and looku
 | Several ports: hidden outages, wrong times, wrong victims | 316, 372, 169 | 0, 0, 0 |
 | The first two tests: any rule | 0 | 0 |
 
-An earlier run had a false alarm on seed 5499, which was fixed. The generators leave out the histories that flows can't decide, such as a busy caller that leaves at once. They passed a version in which a tester then found [eight regressions](bug-sirens-1.md), so they need more healthy stories that look like outages.
+An earlier run had a false alarm on seed 5499, which was fixed. The generators leave out the histories that flows can't decide, such as a busy caller that leaves at once. They passed a version in which a tester then found [eight regressions](bugs/sirens-1.md), so they need more healthy stories that look like outages.
 
 ## New seeds, after the last change to verdicts
 
@@ -60,7 +60,7 @@ At e0a1b539, seeds 820000 to 820999 were run once, 200 to a cluster, with `-inci
 | Quiet and partial outages of a port | 125 | 0 | 0 | 0 |
 | Refusals at an idle proxy | 125 | 0 | 0 | 0 |
 
-That says nothing of the README's known issues, which the generators leave out. Their calls also come at steady rates. Calls at random times found [a needless page](bug-pool-pauses.md) that they had passed, and testers found [two](bug-davits-1.md) [regressions](bug-davits-2.md) in eedca8a9, which passed seeds 710000 to 710399.
+That says nothing of the README's known issues, which the generators leave out. Their calls also come at steady rates. Calls at random times found [a needless page](bugs/pool-pauses.md) that they had passed, and testers found [two](bugs/davits-1.md) [regressions](bugs/davits-2.md) in eedca8a9, which passed seeds 710000 to 710399.
 
 ## What it lacks
 

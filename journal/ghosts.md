@@ -43,7 +43,7 @@ A new caller whose pair is already confirmed counts as found, which is most of t
 - **An address out of character has changed hands.** Where edges last two minutes, all are out of character, and 9% of the real edges were called ghosts. No edge is now called a ghost while over 25% of the flows are strays. At 40%, 12 of 157 new callers still were, in a live run.
 - **Amid many strays, an address should keep all its base trust.** Drawn fleets then had up to 1.8 ghosts in 1,000 called real. It keeps half.
 
-The thresholds were set on these seeds. [Performance](../docs/performance.md#ghosts-and-new-callers) has figures from others.
+The thresholds were set on these seeds. [Performance](earlier-figures.md#ghosts-and-new-callers) has figures from others.
 
 ## False ghosts where calls drift
 
@@ -107,3 +107,30 @@ The price is that the judge weighs pairs that nobody asks about. Where all calls
 ## Breaking an edge down
 
 Sending more samples to the asker would bound a busy edge's breakdown at a fraction of a second. So each log sums its own flows by workload, node, port or address, for as long as a search may take, and the answer says how many of the edge's flows that was.
+
+## Fine points of the label
+
+An address that has changed hands stops acting like its old tenant. So each address's flows are compared with the *usual* calls of its supposed owner, which are those of the last 5 settled minutes.
+
+| `likely` | Evidence |
+|---|---|
+| `ghost` | Each of the edge's flows has an address that is *out of character*: most of its flows are on unusual calls, of at least three kinds, and that began abruptly. An address that was released in the last 2 minutes, and has no new lease yet, counts too. |
+| `real` | The edge has flows whose addresses go on with their usual calls, or flows on many different addresses of which none is out of character. A new service with a fresh lease is taken at its word, and so is a leased range. |
+| Left out | Anything else. |
+
+The label is left out, rather than guessed:
+
+- until some windows have settled with enough flows to show the usual calls, and once settling is 15 minutes behind the flows;
+- for an address that has few other flows, that has never been leased, or that changes hands all the time;
+- for ghosts, while over 25% of the fleet's flows are on unusual calls and over 25% of its addresses have such flows, or a flow log can't be reached;
+- for some seconds after the control leader changes, since the evidence is kept in its memory;
+- while control's leader is short of CPU, and on a node that has not reached it for 10 s;
+- for ghosts, in ranges with open windows that the evidence lacks: those from before it began, from before a flow log's leader changed, or from while a log was behind.
+
+Labels give way to counts. A flow log gathers no evidence while a count has waited 2.5 s or its corrections are 5 s behind. Evidence is also incomplete beyond 3M unusual flows a second, or 3M unusual pairs. Only a replay's flows are read again, up to the last 40M of each log and the last 2 minutes.
+
+Each node keeps a copy of the labels, about half a second old, so answers don't wait for them. `explain` asks the control leader, and waits up to 0.4 s.
+
+Once an address's late lease has come, the pairs that it made ghosts lose that label until other addresses earn it again. So may other ghosts of the same service that have several such addresses.
+
+A label can be wrong. A new call on a pair that was a ghost keeps that label until its first flow has been weighed, one or two seconds later. A service whose every address starts many new calls at once, and drops its old ones, looks like a ghost. [Performance](earlier-figures.md#ghosts-and-new-callers) has the measured rates.

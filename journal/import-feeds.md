@@ -70,3 +70,29 @@ Times are the range of three alternating runs, with the importer on one core of 
 | The same, grown by a tenth | Refused, in 2.6 to 4.1 s | 3.2 to 3.9 s |
 | 100 logs of 5,000 equal rows (excerpts-15) | 32 to 36 s | Refused, in 1.3 to 1.4 s |
 | Then the same with `--distinct` | 4.9 to 5.5 s, as a repeat | 3.5 to 3.6 s |
+
+## Fine points of feeds
+
+For each import, the cluster keeps its feed, the times of its first and last flows, a digest of its flows in their order, and which of its file's rows they are. A file's name and format don't matter. A log may grow for longer than history, and across an upgrade.
+
+| A file's flows | They |
+|---|---|
+| Are those of earlier imports of the feed, or begin with them | Count once. The rest of a grown file is judged by the next rows. An import of one whole second with no source ports identifies no longer file, since a log that was truncated may begin alike. If it had `--more`, it does not even identify an equal file. Give `--skip-covered` if it is that log, and otherwise `--distinct` with both files, or with another `--feed`. |
+| Lie at times that no import of the feed covers | Count. |
+| Share time with other files of the command, imported before or not | Count, unless two files have an equal row. A row with no source port equals one with any, and a time equals one that it may have been rounded from. |
+| Share time with an import of the feed whose file is not in the command | Are refused. One shared instant is enough, so a log with whole seconds that was rotated within a second needs the file before it. So is a shared second, if only one of the two has nothing but whole seconds. If all those windows are final, the flows are `LATE` instead. |
+| Lie within a minute of such an import, and the two name different [observers](../docs/importing.md#csv-and-json-lines) | Are refused, since a call may have a row in each. Give both files, or join them. With `--skip-covered`, the file must repeat that minute. |
+| Are new while the feed has calls that were [held back](../docs/importing.md#importing-a-series-of-files) | Are refused, even with `--distinct`, unless that file comes too, or they are a log that repeats the held rows, with `--skip-covered`. |
+| Repeat a handshake within which such an import's capture ended | Are refused. Give both captures, with `--skip-covered`. |
+
+A refusal imports nothing. These flags are your word on what the cluster can't know:
+
+| Flag | Says | If that is wrong |
+|---|---|---|
+| `--feed NAME` | Another observer recorded the files. A file that begins with the very flows of another feed's import, or has an end or a tenth of its flows with source ports, is still refused. | Shared calls count twice. |
+| `--distinct` | Equal rows, and rows that share time with an earlier import, are different calls. Logs with whole seconds and no source ports need it if they have the same callers and callees. Two files with the very same flows still count once, or are refused if those are one whole second with no source ports. Two of one command that share more than one second are refused if one begins with all the other's flows, or has its first or last two with source ports; join them if they are different calls. A file at an imported one's path is refused if it is a shorter copy, has the same start, or repeats that one's first or last rows. With `--skip-covered`, it speaks only of [rows that no source port ties](../docs/importing.md#csv-and-json-lines). | Repeated rows count twice. |
+| `--skip-covered` | At the times that the feed covers, the files have only calls that it has. Those flows are left out. | Other calls of those times are lost. If more flows are left out than the covering imports have, or some lie before those imports' own times, their windows get `flows_lost`. A capture's flows after those times are refused. |
+
+A Hubble capture has one flow for each connection and window, so for a capture an import covers whole windows. After each rotation, give the new capture with all the earlier ones, or with `--skip-covered` and those that reach into its first window. Give `--more` to all but the last. A flow that is in stays as it was, so a capture that changes one needs `--skip-covered`.
+
+A cluster remembers imports for as long as their history, up to 50,000. Beyond that it forgets the oldest whose windows are final. A backup keeps those whose flows it has, so after a restore run the later commands again. Imports of releases up to 0.4.1 are in the feed `default`, though `leasemap imports` lists them only once they have been run again.

@@ -72,7 +72,7 @@ A checker who had not written them confirmed the first.
 | Word | One history | The other | Verdict |
 |---|---|---|---|
 | No `--more` | One firewall saw the call | A second one's earlier row is yet to be written | A limit. The user has said that the file is complete, which only the first fits. `TestAnEarlierRowOfAnImportedCallIsAWitness` holds the later row to a witness |
-| `--feed` | A log with no ports is cut into two files that overlap | Two machines behind one address log equal rows | A bug, loads-known-two-feeds. The proof has no source ports, but an excerpt with them that is under a tenth may count twice too, and its rows do show what it is |
+| `--feed` | A log with no ports is cut into two files that overlap | Two machines behind one address log equal rows | With no source ports a limit, which a second reader has confirmed: the manual defines a feed as one observer, so the user has named another, which only the second fits. `TestUnderAnotherFeedOnlyAnExactCopyIsRefused` asserts it. An excerpt with them that is under a tenth is the bug loads-known-two-feeds, since its rows do show what it is. Refusing each file that lies between two recorded pairs was not built: it refuses a quiet machine's short log, and still takes a filtered copy |
 | `src` opened the connection | A server calls one high port of each of some hosts | Those are replies, in a file that has none of their calls | A limit, not yet confirmed. The format is the user's word for the first. With its call in the command, or at that time in the feed, such a row is refused |
 
 ## How it is tested
@@ -89,3 +89,24 @@ These tests failed once the rule was in, since they expected an import that it r
 | `TestALogMayGrowAtItsPathFromOneSecondByEqualRows` | It wants the refusal, and the same totals with `--skip-covered` |
 | `TestRowsWithNoSourcePortThatMayBeOneCallNeedTheUsersWord`, 4 cases | They want the refusal |
 | Four tests of finishing 0.4.x's imports | One wants the refusal, and each row once afterwards |
+
+## Fine points of held flows and unfinished imports
+
+A flow that was sent can't be taken back, so `--more` also holds back the end of a file that later rows may change:
+
+| File | Held back |
+|---|---|
+| A log whose rows name their observer and have source ports | Its rows from the first that lies within a minute of the command's latest such row. Another observer may still date those calls earlier, or deny them |
+| A Hubble capture | Its flows from the first call that may still get an answer: an open handshake, or a connection with no reply in the last window |
+
+`leasemap imports` lists those flows as `held`, and their windows stay open until a command has that file again, grown, renamed or as it was. With `--skip-covered`, a later export of the log may stand in for it. That must have the held rows in their order, or at least as many rows at those times if all are later than the rows that were sent. A command that has new flows of the feed and lacks the held ones is refused, so give logs that are imported apart a feed each. Otherwise save a pipe's output in a file. If the file is gone, `leasemap imports abandon SOURCE` gives the flows up, and their windows get `flows_lost`.
+
+### Unfinished imports
+
+An import that fails midway or is interrupted keeps its hold, without limit, so that no window becomes final with half its flows. `leasemap imports` lists it as open, and `leasemap status` and `leasemap sources` show its hold as a lease source named `import-command-…`. Each later import names it too.
+
+**To finish it,** run the same command again. Its files may have grown by then, and it may have more of them, except for another node's capture of the same time. A file's flows are finished by any command that has them all, though a capture may ask for the earlier ones that it had beside it. Its lease events are finished by a command with the same events, or with a lease file at the same path on the same machine. If the cluster is replaced meanwhile, as by a restore, the import starts over by itself.
+
+**To give it up,** run `leasemap imports abandon SOURCE` with the admin token. Its windows get `flows_lost` for good, and if it has lease events, all windows since get `lease_too_late`. It still covers its time, since any of its flows may be in, and running it again takes it up again.
+
+An import that release 0.4.1 or earlier left unfinished can only be given up, and other imports are refused until then.

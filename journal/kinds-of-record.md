@@ -74,3 +74,12 @@ A shard that has had no witness since a question's range began skips the second 
 
 `TestEveryKindOfRecordEndsAsRecomputed` plays generated histories on a simulated cluster, with late leases and power cuts, and compares windows, ranges and a roll-up
 with `recompute`. It failed for each of three planted faults: ignoring a witness's failure, moving only flows, and ignoring translated witnesses.
+
+## Fine points of matching witnesses
+
+A witness is dropped if its window has a flow on the same hop, or a *translated* witness, which is a counted call as it looked after source NAT. No good record cancels a failed one, and nothing cancels an undirected one, since nobody counts that traffic. The rest are followed through middleboxes as flows are. One that ends at a [front](../docs/answers.md#calls-rejected-in-front-of-a-service) is also a possible call to its targets, except in the list of all edges.
+An answer lists a witness unless its range has a flow between the same services, by the same first middlebox. Only a failed flow accounts for a failed witness, so a pair
+can have both an edge and a possible call with `failed`. A comparison treats a pair that only these records show in one range as doubtful.
+
+Records are matched by service. So if a probe counts some of a pair's calls, witnesses don't show that others are missing. A witness that is late is matched only with late records, and with the flows of the range.
+In an upgraded cluster, the windows before the status's `matching_from` keep the rule of 0.5.1: an undirected record is dropped as a witness is, and any translated witness drops a failed one.

@@ -20,7 +20,7 @@ A quiet watch reaches a mark only by a bookmark, so watches last 4 s, which draw
 
 Each second the whole state is compared with a record of what was claimed. A relist, a restart, a changed address and a static file are then one case. The cost grows with the fleet. With 150,000 pods a round took 0.85 s while it saved the whole record, and takes 71 ms now that it appends only its changes (`BenchmarkRound`, one run of each on a busy machine).
 
-Release 0.2.0 took 688 MiB at that size. Pods now share their labels and controllers, a new list keeps the objects that have not changed, and a first listing is sent in parts. A soft limit stops garbage from doubling the heap. [The manual](../docs/connecting.md#installing) has the result.
+Release 0.2.0 took 688 MiB at that size. Pods now share their labels and controllers, a new list keeps the objects that have not changed, and a first listing is sent in parts. A soft limit stops garbage from doubling the heap. [The manual](../docs/connecting.md#kubernetes) has the result.
 
 ## Rounded seconds
 

@@ -33,3 +33,33 @@ Leading every port to every slice confirmed a false caller, so ports are matched
 Without etcd's progress notices, a quiet resource's watch never reaches the store's version, and only a list proves that nothing changed. Keeping such lists to a tenth of the time was tried. Progress then stood still for 16 s in `TestProgressGoesOnWithoutBookmarks`, so it was reverted. The API has no cheaper proof. The source logs the cause and etcd's flag, once for each resource.
 
 No kubelet, Cilium or Argo ran in these tests. They write the objects that those would.
+
+## Fine points of names
+
+Without `--cluster`, the lease source is named after its Kubernetes cluster's own id, and a directory keeps the name that it has. To change a setting, restart the probes with it, and then the lease source within `--delay`. The lease source moves its leases from that far back, and ends its old name, as each probe does; if a `--dir` was lost too, retire that name yourself. In the network that an address leaves, it has no owner for that time.
+
+| Address of | Service |
+|---|---|
+| A pod, also on the further networks in its `k8s.v1.cni.cncf.io/network-status` | `NAMESPACE/NAME` of its `--service-label`, of its controller, or else of the pod itself |
+| A node, its bridge or its tunnel, and so its host-network pods | `node:NAME` |
+| A Service whose pods are all of one service, with its external and load balancer IPs | That service, also after the last pod has gone, until its selector changes. Pods with no address count if it has no others |
+| Any other Service, and the endpoints of one that has no selector | `NAMESPACE/NAME.svc` |
+| An outside endpoint that several Services list, or whose Service also leads to another service | `NAME.svc@ADDRESS`. Two different names are joined with `+`, and more give `svc@ADDRESS` |
+| An external or load balancer IP that Services of different services share | `svc@ADDRESS` |
+| The rest of a node's pod range | `(unattributed)`, whatever wider range has a name |
+
+The workload is the object's UID. `whois` and `explain` also give its name and node.
+
+- A Deployment, StatefulSet, DaemonSet or CronJob is one service, whatever made it.
+- A ReplicaSet, ReplicationController, Job or pod that has a controller goes by that one's name, of any kind. A pod keeps its name when its controller is deleted, with or without `--cascade=orphan`, and at any later address. One that lost its controller before the source saw it goes by its own name.
+- The runs of an Argo CronWorkflow share its name. For other runs with generated names, use `--service-label`.
+- A pod that lacks a Service's named target port is not behind that port.
+- If kinds share a name, the first of Deployment, StatefulSet, DaemonSet, any other kind, CronJob, Job and pod keeps it. The others get a suffix, as in `shop/db.job`. Beside another kind, a CronJob, Job or pod keeps its suffix while that has no pods.
+- A node's bridge is the first address of its pod range, until a pod is seen there. The annotations of Flannel, Calico and OVN give theirs, and so does a CiliumNode. If those may not be read, a new source waits 30 s before it does without them.
+- Another source may take over a Service's external or load balancer IP, or an outside endpoint. The Service has it back once that lease ends.
+- A load balancer that has only a host name, as AWS's do, gets no owner, and nor does an Ingress's or a Gateway's address that no Service has. Name their subnets with the static source.
+- To leave a Service's outside endpoints for another source to name, annotate it with `leasemap/endpoints: ignore`.
+
+The source also reports when a service's last ready pod goes, so `callers` says [since when](../docs/answers.md) it has had none. It is still ready while a Service publishes its unready pods, or has a ready endpoint from another controller. Otherwise calls are then rejected at the Service, at a node port or at a load balancer IP. The source sends routes from those, so that the service's own answers [list those callers](../docs/answers.md#calls-rejected-in-front-of-a-service). A node port leads only from its own cluster's nodes. A port has no route if it leads to over 32 services, or by a hand-written endpoint that may be older than the pod at its address and does not name it in `targetRef`.
+
+The calls of host-network pods are counted under their nodes. Those to a Service over several services, or whose endpoints have other owners, are counted under those. The source sends routes there, so a question about such a name warns with `counted_elsewhere`, and says where to ask. Beyond 8 nodes it says `node:*`. Beyond 32 services, and for endpoints that it can't name, it says `*`. Routes to nodes and to `*` are on port 65535, so that a Service's rejected calls are not judged among other services' calls.

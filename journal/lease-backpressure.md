@@ -36,3 +36,22 @@ settling, and memory grows until the flows come.
 The node that takes a request decides, so refused events never reach the log. It logs a small entry in
 their place, which pauses that source's inferred progress. Otherwise a later request could overtake the
 refused one, and make it too late.
+
+## Fine points of refusing events
+
+A request with events gets 429, with `Retry-After`, while:
+
+- old data is being replayed, and 750,000 events have yet to be taken in by some flow log, or to be written to the archive; or
+- 8 million are in memory for windows that are not final. Each takes about 150 bytes. A source that has ended, as an
+  import's do, is not held to this.
+
+A source whose progress is under 10 minutes past `settled_before` is never refused for this, and nor is a heartbeat. So
+only a source that is ahead has to wait. Its inferred progress pauses for as
+long again as it was refused.
+
+If closing waits for so long that half of those 8 million are in memory, and half of the memory is used, the settled ones are archived early. Flows of that time
+then count more slowly.
+
+A node also has only so much [room for leases](../docs/operating.md#room-for-leases), which on one with under 6 GiB may come first. Once that is taken, a source gets 429
+while its progress is past the next window to settle. Leases that settling waits for are refused only when the table is full.
+Progress is then still taken, and is inferred up to `slack` before the refused events.

@@ -67,3 +67,52 @@ known beforehand, so one that is larger than the spare fifth can still kill a no
 
 With 12,000 idle connections that each come back a second after they are dropped, a new connection got through `/livez` and had
 its credit in 0.14 s at worst. On 0.3.0 nearly all were closed at once, and new edges took 13 s.
+
+## Fine points of memory
+
+A node learns its memory limit from its cgroup, from `ulimit -d` and `ulimit -v`, or else from the machine. It keeps its data within
+four fifths of that, less what a `ulimit` counts of the program itself, and logs the figure at start as `memory_bytes`.
+`GOMEMLIMIT` replaces that figure, and `GOGC` the node's own pacing of garbage collection.
+
+| When | The node |
+|---|---|
+| The figure is under 3 GiB | Has smaller caches and queues and fewer workers, in proportion |
+| Live data takes three quarters of it | Stops labelling edges `likely` for 5 minutes, if it leads control or its copy of the labels is over 4 MiB. Backlogs of flows wait for corrections |
+| Live data takes seven eighths | Refuses flows for the logs that it leads, as with a full disk, and [heavy questions](../docs/api.md#limits). Leases and other questions go on |
+| A file of history has too many different pairs to be built in what is free, at up to 400 bytes each | Answers from its parts, and tries again each minute. Later history stays unpacked too, and takes more disk |
+| Its [connections](../docs/api.md#limits) reach their bound | Ends an idle one for each new one, so `/livez` always answers |
+
+`leasemap status` names each of the last four, and senders that take credit and send nothing, or stop in the middle of a batch.
+A node whose lease table and open windows alone take seven eighths refuses until it has more memory. Under a `ulimit` on memory
+a node runs itself again at start, in the same process, with settings that map less.
+
+## Fine points of what a request may cost
+
+| What | Bound | Beyond it |
+|---|---|---|
+| One request | 100,000 flows, 50,000 events, no longer list of any kind, 10,000 members in an object, 32 MiB before and after gzip | 413 |
+| Bodies in flight on a node | 136 MiB of flows and 68 MiB of leases, of which bodies over 4 MiB may take 128 and 64. The first 4 KiB of each is free, so this limit keeps no heartbeat out | 429 |
+| A body's pace | No gap of 5 s, and 100 kB/s after the first 5 s. If another needs its memory, no gap of half a second more than twice its longest so far | 429 |
+| Lease events that [wait in memory](lease-backpressure.md#fine-points-of-refusing-events) | 8 million, but none is refused that settling waits for | 429 |
+| All leases, routes and readiness [in memory](../docs/operating.md#room-for-leases) | 30% of a node's memory for data. For those that settling waits for, 70% with the room to end them | 429 |
+| [Service names](freeing-names.md#fine-points-of-names-and-readiness) within retention | 4,194,303 | 400 |
+| One lease request, with the archived copies that other sources sent of its events | 48 MiB | 413 |
+| All probes' machines, at about 300 bytes each and 90 for each range | A twelfth of a node's memory for data | 429 for a new or larger one |
+| Probes' queries that wait on a node's streams | 24 MiB, or 18 for a stream that has one waiting | `overloaded` |
+| Headers | 16 KiB, within 5 s | 431, or the connection is closed |
+| TLS handshakes | They take turns on half the cores, and each waits up to 1.5 s | The connection is closed |
+| Connections to a node, streams apart | 32,768 | The oldest idle one is closed, or the oldest request if most are busy |
+| Connections to a node, streams included | Its limit of open files, less 1,024 and an eighth of the rest (at most 8,192) | The same, or the oldest idle stream if there are more of those. Streams that send batches may take 15 in 16; a further one is refused |
+| Blast radii, what is failing, and a service's callees, series and changes | Each of the three kinds has its own share of the cores, and 1,024 wait up to 2 s. Every other turn goes to the one that most clients wait for | The last answer to that question, marked `stale` once it is, for up to 2 minutes; or else 429 |
+| Heavy questions: `path`, no end that is one service, or a range over an hour | One for every four cores, at most 4, which rests up to half the time while others wait; 32 more wait up to 2 s. Every other turn goes to the one that most clients wait for | 429 |
+| The rows that questions about flows read, whatever their `limit` | What fits in seven eighths of the node's [memory](../docs/operating.md#memory-and-open-files), at about 450 bytes each and 600 more for each that is listed. A question may always have 20,000 | 429 |
+| Such a question's time | 18 s. It also stops once all who asked it have left, except for readings that other questions share or that another node does. One that closes within 250 ms may only have shut its sending side, and counts as waiting | 503 |
+| One network's holders in `whois/history` | 100,000 | 400 |
+| `explain` and `sources` | 2 at once; 8 more wait | 429 |
+| Other questions | 64 at once; 1,024 more wait | 429 |
+| Large batches that are still arriving on streams | 128 MiB | The stream of the one that has stood still for longest is closed |
+| Answers that clients have yet to read | 256 MiB; each must be read within 10 s and a second for each MB | 429, or the connection is closed |
+
+The bounds on bodies, batches, lease events, connections, heavy questions and answers shrink on a node with [under 4 GiB](../docs/operating.md#memory-and-open-files).
+
+Identical questions wait as one, and those that are costly share one answer for 200 ms. In a range with over 100,000 flows, possible callers may be up to 2 s old, and unfiltered changes and a blast radius's deeper levels up to 1 s. `as_of` and `stale` allow for both. Large answers to other machines are compressed if the client accepts gzip.

@@ -77,12 +77,18 @@ The second rule first took unrelated calls for views of one, since ports repeat 
 and 44 of 6,000 calls from nodes to three others. Each loss gave `flows_lost`. It now leaves out those two shapes, which lost none before it. A skew too small to prove could then count such a call on both sides of its translation.
 Two facts tell the shapes apart, and are used within 4 s. Relay's list has each node's address, so a masqueraded call is one that comes from the node that saw the pod's. And a node that passes an outside call on sees no reply, where a health check has one.
 
+Relay lists one address of each node, so a masquerade to another went unseen. An address that is not listed may now be any node's. That costs a witness and a notice
+when a node calls from such an address within 4 s of a pod, with the same port and callee. Its rate was not measured.
+
 ## Events that never come
 
 | Cause | Rule | Rejected |
 |---|---|---|
 | Cilium's rate limit returns from `__send_trace_notify` with no report. A node that sits at its limit looks like one with just that traffic | The follower reads the limit from Cilium's ConfigMap. Tokens come each second, so a drop needs that many events within two gaps between lists, and such a node has a gap. The price is a needless notice from half the limit on | `cilium_bpf_ratelimit_dropped_total` is exact, but needs a scrape of every node. A flag for the limit would go stale |
 | A node holds its newest event back, which may be a backend's only view | The counts show in which seconds that event lies. A call of then that ends at a Service or node port, with no answered handshake, is a witness, with a notice | Keeping its window open, which one quiet node would do for good |
+
+The ConfigMap alone missed a limit in a `CiliumNodeConfig`, or in the DaemonSet's arguments or environment. The follower now reads all three, and gives every node the least limit.
+Matching selectors would spare some notices, but needs every node's labels as they were at its agent's start. With no Kubernetes it logged a warning and went on. It now refuses, unless the defaults are declared.
 
 ## An old copy of the directory
 
@@ -107,3 +113,11 @@ Socket balancing kept `probe_blind` and its alert on for ever, so the alert coul
 
 Cilium's module has 281 others in its graph, and does not build with our Kubernetes client. Two calls need only HTTP/2 from `net/http`, and `protowire`. A module that only tests use checks that reading against Cilium's types, and plays nine faults on its servers.
 Those scenes first shared one map, and seemed to get no notices: a window shows only the first of each kind. Each now has its own.
+
+## Fine points of the follower
+
+A new connection shows in about 3 seconds. The stream has every answer, so a SYN that gets none fails, as in an import with `--unfiltered`. After a break, the agent reads what each Cilium node still has in its buffer, and marks any gap with `probe_blind`. A busy node fills that buffer in seconds, so raise Cilium's `hubble.eventBufferCapacity`. During a gap, or while a node's clock is wrong, calls to or from a node's own address show only as possible. If `--dir` is lost, start with an empty one and the same `--source`.
+
+Cilium can be set to drop events with no report, so the agent also reads its ConfigMap, its `CiliumNodeConfig`s and its DaemonSet, with kubectl's configuration or its pod's account. If the ConfigMap is not `kube-system/cilium-config`, give `--cilium-config`. Windows get `probe_blind` while a node has over about half the events that the lowest `bpf.events.default.rateLimit` allows, while trace or drop events are off anywhere, and until the settings have been read. With no access to Kubernetes the agent refuses to start, unless `--cilium-config defaults` declares that those are unchanged. Keep them out of any other `configSources`.
+
+In a Cluster Mesh, run one follower for each cluster. Each takes only its own cluster's nodes, so give it Cilium's name for that with `--cilium-cluster`, unless `--cluster` is the same. A call between two clusters counts in the caller's, and is only possible if that has no follower. A request that the callee's layer 7 policy turns down then does not show as failed.

@@ -5,7 +5,7 @@
 The design and its numbers are from the work that was set aside.
 
 The write-ahead log deleted only its oldest segments. Flows that can't settle pinned those, and with them every tick and heartbeat that was written later, at 4 KiB each.
-So control rationed its own writes in four modes, down to stopping its clock. Two kinds of request still used up the reserve ([ops-7](bug-ops-7.md)), since only their entries could tell whether they mattered.
+So control rationed its own writes in four modes, down to stopping its clock. Two kinds of request still used up the reserve ([ops-7](bugs/ops-7.md)), since only their entries could tell whether they mattered.
 
 ## Options
 
@@ -33,9 +33,34 @@ A flow log needs every entry since its oldest unsettled flow, so it still has to
 
 ## A full disk beside an empty one
 
-A node that returns empty joins a flow log only with the full node's vote, for which that must take the flows that it has missed ([keepers-2](bug-keepers-2.md)). It gave those a quarter of its room, since a full log
+A node that returns empty joins a flow log only with the full node's vote, for which that must take the flows that it has missed ([keepers-2](bugs/keepers-2.md)). It gave those a quarter of its room, since a full log
 stopped control. Control now needs only a few segments, so it takes them until its spares are used and 32 MiB are left. If they don't fit in that, the hang remains. The cure would be a vote without the payloads.
 
 ## The budgets
 
-Lease events that bring no progress had 90 s and 24 MiB between all sources. That refused the very source that settling waited for: [disks-1](bug-disks-1.md). Refusing its early events saves nothing, since it must send them before its progress anyway. So the time limit is gone, only new records are charged, and those that settling waits for have 40 MiB of their own.
+Lease events that bring no progress had 90 s and 24 MiB between all sources. That refused the very source that settling waited for: [disks-1](bugs/disks-1.md). Refusing its early events saves nothing, since it must send them before its progress anyway. So the time limit is gone, only new records are charged, and those that settling waits for have 40 MiB of their own.
+
+## Fine points of a full disk
+
+When 256 MiB are left, the node drops settled raw flows and ingest refuses with 429. Leases and questions go on, and
+nothing acknowledged is dropped. Status names the node. If another program takes the rest, [the node's writes wait](../docs/formats/wal.md#full-slow-and-failing-disks), and on Btrfs or ZFS it may stop.
+
+Open windows take room too, so they [go on closing](watermarks.md#outages) while a disk is full. For that, ingest still takes the batches
+that they wait for: those over a minute older than the newest stored flow, and those of the probes that are furthest behind.
+
+The last 128 MiB are kept for settling and closing, which are what frees the disk. Once a quorum is down to those, no flow is taken.
+If settling is also over 3 minutes behind (more with a longer `slack`) and waits for a lease source or an import, probes' heartbeats and descriptions get 429 too, and so does a new import of flows.
+New lease events and claims are then limited:
+
+| Sender | Taken |
+|---|---|
+| A source that is listing | Always |
+| One that is over a minute ahead of settling | Never |
+| One whose request takes its progress further | Always |
+| One that settling waits for, or an import if it waits for nothing else | Up to 40 MiB |
+| Any other, such as a job | Up to 16 MiB |
+
+The cluster can stay so for any time, with `stale` answers. It goes on when the source returns or is retired, the import is abandoned, or a disk is grown.
+A node that is down to 128 MiB alone falls behind, and catches up from snapshots once its flows have settled.
+If another node is away meanwhile, leases go on, but flows and settling may wait for that one's return.
+Both limits rise by a sixteenth of the log that unsettled flows hold beyond 1 GiB.

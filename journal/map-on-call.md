@@ -37,3 +37,16 @@ Taking turns was first tried with no rest for the tables. It was refused 0 and 3
 - **A pause made the range 10 s longer.** `since=300s` widens to 31 windows, and the pause pinned what was on show. Pinning 30 would have changed the figures under the reader. A live page now asks for 290 s, which widens to the 300 that it says.
 - **The cluster forgets a ghost,** so its *why* page had nothing to say after a reload. One of its flows now goes into the page's address. The browser's storage would have served a reload, but not a colleague's link.
 - **Arrows inside a group** looped out across those that left it, and on a phone they made one bar. A member that calls another now also stands among the callers, as in the tables. A chain inside the group is harder to follow, but no arrow loops.
+
+## Fine points of the map's controls
+
+- **Red** is for confirmed calls that are failing now, and for the callers *hit* behind a middlebox whose relays are. The share is that of the last 30 s, so for a young outage the row also says if *all of its newest calls* fail. A grey share is that of the whole range. If the range is an old one, the probes are silent or the answer is stale, the title gives the time in place of *now*. *Failed earlier* gives an outage's end, and *Unconfirmed failures* may be a ghost's, so neither counts in a headline.
+- **The timeline** shows traffic over twice the range, and which stretches are final, settled, open or not watched. The failed part of the traffic is filled in. A rate is drawn dashed over open windows, where a dip may only be flows charged to a ghost. Amber marks are windows with a notice. Drag the range or click to go back in time.
+- **Live** pages refresh every 2 s; changes, blast radius, explanations and ranges over an hour every 10 s, and at once when an outage begins or ends. A page asks its [heavy questions](../docs/api.md#limits) one at a time, and less often if they are slow. It names any part that it could not get. A row passes another only when it is a quarter busier, and never while the pointer or the focus is in its table.
+- **The end of the range** can be typed, and takes effect on Enter: `18:19:24`, `3m` for that long ago, Unix seconds, or a time as RFC 3339, nginx, syslog or Kubernetes write it. Without an offset it is in UTC. An address's page has such a field for the instant that you ask about.
+- **Search** finds addresses in a pasted URL, log line or tcpdump line, and opens them at the line's time. The next search is live again. If it has several times, or an IPv6 address whose last part may be a port, each is offered. It refuses a time with a zone's name, such as `EST`, or with a date such as `06.01.2027`, and says so if it finds no time. It also reads Unix times down to nanoseconds, and `3 minutes ago`.
+- **Filters** take text or a pattern. They match any name in a row, middleboxes included, among all rows that the cluster has. They travel with the link, and Back undoes them, as it does a change of time or a hidden service.
+- **Pause** freezes the page, but for the cluster's health. Links followed while paused are about the same range. Showing over 100 more rows of a table ends the pause.
+- **Copy link** gives the view with its range pinned. Put any node's address in it. What a pinned range shows can still change until its windows are final.
+- **×** on a row hides a noisy service such as DNS from the tables, and `hide=job-*` in a link hides many. It stays in the totals, is listed at the top of the page, and travels with the link.
+- **If the node stops answering,** the page turns grey and says how old it is; a paused one says that the node is gone. If the node is cut off from the others, *Live* turns to *Stale* or *Partial*. Open the same link on another node. It turns to *Behind* while probes are.

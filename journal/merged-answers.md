@@ -62,7 +62,7 @@ to any region. Five runs of each question, least to most:
 
 | Question | ms | Rounds |
 |---|---|---|
-| Callers of a healthy service; of one that is failing in one region | 140 to 151; 142 to 150 | 1 |
+| Callers of a healthy service; of one that is failing in one region | 140 to 151; 142 to 150 | 1. The second now [takes 2](kept-view.md#a-failing-rows-id-across-regions) |
 | Callers of a service with 5,000 of them | 187 to 229 | 1 |
 | Callers behind a failing gateway; a service's callees; a series | 283 to 291; 288 to 305; 282 to 288 | 2 |
 | Explain | 374 to 566 | 2 |

@@ -15,7 +15,7 @@ The first guess was that two rules would cover them: one for the time that a res
 | Whether a file is older than a route's removal | An import keeps no route that a live source's listing has left out, in either order. Leases already had that rule | |
 | Who sent a route that 0.4.0 stored | Once a source of its middlebox has lost its record, the route is unvouched until somebody sends it again | Doing so at every first listing. The upgrade would then have left all hand-sent routes unresolved |
 | Whether another cluster had a quiet run's flows | Only `seq` 1 lets a live run watch time before the log began | Applying that to every run. A replay's heartbeats speak of old time too, and `TestWatchedTimeEndsWithItsSource` failed |
-| That a service has lost all its workloads | The agent keeps that for 30 days, and lists it. Every restart had lost it, since each opens an epoch | Having the cluster keep what a listing leaves out, which is [backup-7](bug-backup-7.md) again |
+| That a service has lost all its workloads | The agent keeps that for 30 days, and lists it. Every restart had lost it, since each opens an epoch | Having the cluster keep what a listing leaves out, which is [backup-7](bugs/backup-7.md) again |
 | What the other replicas deleted for a budget | Only a logged trim deletes | Having followers propose, which the groups don't allow |
 | Whether a skipped node is down | The operator's override says so, until the node is heard | |
 
@@ -58,7 +58,7 @@ An import with a late row is still sent again after a restore, and its flows are
 
 ## Twin clusters
 
-Two clusters that 0.4.0 restored from one backup share the IDs of the cluster and its stores ([backup-1](bug-backup-1.md)). One's founder made both healthy nodes of the other give up their stores.
+Two clusters that 0.4.0 restored from one backup share the IDs of the cluster and its stores ([backup-1](bugs/backup-1.md)). One's founder made both healthy nodes of the other give up their stores.
 
 | Option | Verdict |
 |---|---|

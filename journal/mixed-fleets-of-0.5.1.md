@@ -8,10 +8,10 @@ A fault hit one probe 20 to 45 s after the last, and lasted for 0.3 to 40 s. Eac
 
 | Build | Fleet | Faults | Seed | Calls | Windows | Exact | With a notice | Different in silence |
 |---|---|---|---|---|---|---|---|---|
-| Before [lanes-8's fix](bug-lanes-8.md) | Plain | None | 4 | 4,164 | 12 | 12 | 0 | 0 |
+| Before [lanes-8's fix](bugs/lanes-8.md) | Plain | None | 4 | 4,164 | 12 | 12 | 0 | 0 |
 | With its first part | Full | None | 1 | 7,549 | 20 | 20 | 0 | 0 |
 | | Full | Kill, pause, stop | 2 | 15,298 | 40 | 26 | 28 | 0 |
-| With that of [dropped datagrams](bug-masqueraded-drops.md) too | Plain | None | 4 | 4,164 | 12 | 12 | 0 | 0 |
+| With that of [dropped datagrams](bugs/masqueraded-drops.md) too | Plain | None | 4 | 4,164 | 12 | 12 | 0 | 0 |
 | With all of both | Full | None | 5 | 7,648 | 20 | 20 | 0 | 0 |
 | | Full | Kill, pause, stop | 6 | 15,355 | 40 | 19 | 30 | 0 |
 | | Plain | Kill | 8 | 10,385 | 30 | 15 | 29 | 0 |
@@ -31,9 +31,9 @@ A paused probe can't date its machine's own datagrams, and that notice covers ev
 
 | Agent | Callers | Faults | Seed | Calls | Windows | Exact | With a notice | Different in silence |
 |---|---|---|---|---|---|---|---|---|
-| Before [the fix for paused streams](bug-paused-streams.md) | All | Pause | 106 | 6,118 | 20 | 11 | 16 | 0 |
+| Before [the fix for paused streams](bugs/paused-streams.md) | All | Pause | 106 | 6,118 | 20 | 11 | 16 | 0 |
 | | Guests | Pause | 107 | 4,757 | 24 | 17 | 7 | **3** |
-| With that, and the fixes up to [quays-2](bug-quays-2.md) | Guests | Pause | 107 | 4,757 | 24 | 22 | 7 | 0 |
+| With that, and the fixes up to [quays-2](bugs/quays-2.md) | Guests | Pause | 107 | 4,757 | 24 | 22 | 7 | 0 |
 | | All | None | 100 | 1,264 | 4 | 4 | 0 | 0 |
 | | All | None | 101 | 9,397 | 30 | 30 | 0 | 0 |
 | | All | Kill, pause, stop | 102 | 11,154 | 36 | 18 | 30 | 0 |

@@ -76,3 +76,16 @@ The same test, as the worst p99 over 36 to 72 seeds.
 - **A symptom has lasted once a later frame shows it too.** A delayed node's second burst may come 0.7 s after its first, and meanwhile it was even handed
   a lead. One `delay` trial in 53 missed (2.14 s). A symptom now lasts until a frame takes it back, and a node that shows one gets no lead.
 - **A sender leaves a node that sheds its streams.** An idle one dialled it again, which may be why the Go client's flows once took 5.08 s. It now turns to another.
+
+## Fine points of slow nodes
+
+| Fault | What happens | When it ends |
+|---|---|---|
+| A node's writes, round trips, reads of its log or waits for a CPU take over half a second, and four times as long as its peers' | The others take its leads within a second. It closes its probes' streams and reads from other copies, and its responses have the header `Leasemap-Slow` | Its leads return when it has been well for 20 times as long as it was slow, or for a minute, which a relapse always costs. It stands in for any other node meanwhile |
+| A node falls 10 s behind with the control log while most are under 3 s behind, as when its link is too slow for its copies | It hands over its flow logs and shards. From 25 s behind it fails `/readyz` | When it has caught up. Its leads wait as a slow node's do |
+| A node is short of CPU, so that its counts wait that much longer than another's | Up to seven eighths of its probes move to other nodes | They return over about two minutes |
+| The link between two nodes fails, in one direction or both | Their traffic goes through a third node | After the link has worked for 30 s |
+| A link drops only large packets, as with a wrong MTU | On Linux it counts as failed, once such a packet is sent. A node with no other link is `not answering` | When large packets pass again |
+
+Nothing moves when all nodes are equally slow or overloaded. A slow node also keeps its leads while a quorum can't do without it, as
+on three nodes with another down. On three nodes, the other two must be able to carry the whole load.

@@ -1,8 +1,8 @@
 # What happens once is recorded, or repaired once
 
 **Problem.** Five known issues were left beside [founding](founding.md). In each, something that had happened once either left no trace, or left one that nothing took away:
-a partition ([history-3](bug-history-3.md)), lost time on all clocks ([moves-5](bug-moves-5.md)), a corrected claim ([tenants-12](bug-tenants-12.md)),
-an upgrade ([disks-6](bug-disks-6.md)) and a delayed order ([backup-11](bug-backup-11.md)). Each had a script that showed it on real nodes.
+a partition ([history-3](bugs/history-3.md)), lost time on all clocks ([moves-5](bugs/moves-5.md)), a corrected claim ([tenants-12](bugs/tenants-12.md)),
+an upgrade ([disks-6](bugs/disks-6.md)) and a delayed order ([backup-11](bugs/backup-11.md)). Each had a script that showed it on real nodes.
 
 ## A node that is out of reach
 
@@ -30,7 +30,22 @@ With equal clocks that adds nothing, since `Leasemap-Fresh-Ms` runs out sooner. 
 
 Clocks that are set back into fixed time do leave a trace, since nothing is fixed ahead of the clock. Every node's answers are stale until the clock has passed that time again.
 
-**Left.** Otherwise the nodes' own label, as `curl` or a scrape gets it, goes by their clocks, and so does `whois`, which has no `as_of`. A cluster that is a minute behind refuses right batches with `future_time`.
+So do probes whose clocks are right. If every probe at work is over 5 s ahead, either they or the nodes are wrong, and in both histories the present's calls are dated after the answer's range. So answers are stale.
+One probe with a right clock clears that, since it shows the others to be the wrong ones. Going by stated progress would need no new field, but a sender may vouch for the rest of a window.
+Prometheus has a clock of its own, so an alert compares the cluster's with that.
+
+**Left.** A cluster that is over a minute behind refuses right batches with `future_time`, so no log learns their clocks.
+
+## Commands with no ticket
+
+"2d, then 90d" with the first delayed, and "90d, then 2d", bring a node the same bytes at the same times. So a command with no ticket changes nothing, and is answered with a ticket. Only a sender that is still waiting can use that,
+and a command that overlaps another in time may take effect after it.
+
+| Option | Why not |
+|---|---|
+| Refuse them all | Every program that follows 0.5.1's manual stops. Most HTTP clients follow a 307 with no change |
+| Take only the first on each subject | A flow source's record stays in its old log as it moves, and a script would work once |
+| A 307 for `curl` too | It follows none by default, and `--fail` takes one for a success, so a script would do nothing in silence |
 
 ## Roles that release 0.5.0 kept
 
@@ -80,3 +95,15 @@ A limit's answer must claim neither history. With all clocks behind, the node sa
 
 A delayed order's two histories do have the same inputs, but the cluster acts on one of them, and its answer goes to a sender that has gone.
 A delayed retirement ends the leases of a source that was declared since, and is told only `ok`. Refusing orders with no ticket would end it. Its script again asks for the later order to stand.
+
+## Fine points of tickets
+
+An order with a ticket may be sent again, to any node. It takes effect at most once, and each copy gets the same outcome.
+A refusal with `ticket_spent`, as while a probe moves between nodes, asks for a new ticket.
+It is refused with 409 if the ticket is over 30 s old, or if since the ticket was made:
+
+- another order about the same setting, source or node has taken effect,
+- the source to retire has come back, or the source to declare has ended.
+
+A request without a ticket changes nothing, since it may be a delayed one. It gets a 307 to the same path with `?ticket=`, and `curl` gets a 400 that gives that query. One that would delete history gets only a 400, as does one that might while a shard can't say. After a pause, a node
+refuses it with 429 for as long as the pause lasted, up to a minute. That holds for `override` too, which takes no ticket.

@@ -29,7 +29,7 @@ it, so a tie that fell otherwise lasts only until then, and only in provisional 
 | Recent | Of the last 32 inputs, those that have settled, become final or tripled in age | While whole passes rest, at least each 25 s |
 | Head | The windows that ended under 3 s ago | While those rest, after 1.5 s at most |
 
-A small cluster has only whole passes, so no rule about what may have changed can make it wrong. The shards could have said what changed. But stamps differ between
+[Windows of over 500,000 rows](judging-large-windows.md) are paced otherwise. A small cluster has only whole passes, so no rule about what may have changed can make it wrong. The shards could have said what changed. But stamps differ between
 replicas, totals miss moves, and among 20,000 probes one is always late, so every window would always have changed a little.
 
 The first design had no head pass, since steps were to skip unchanged services. They screen all of them instead, so each new final window

@@ -42,7 +42,7 @@ These are seeds 200000 to 200999, run once after the last change to a rule: `go 
 | One that open windows can't show pages once they are final | 0 | 112 |
 
 With the decays, 96.3% of victims have both times, against a goal of 99%. A decay's first harmed calls are fewer than the usual failures around
-them, so it is dated from where it shows. Its end is right for 231 of 233. Release 0.5.1 has not been run on these stories.
+them, so it is dated from where it shows. Its end is right for 231 of 233. Release 0.5.1 has not been run on these stories. Outages have since been [dated again](outage-dates.md) as they grow.
 
 An hour of 9,000 healthy services with 33 callers each, at 2% failures, had no outage (`-run HealthyFleet -fleet-services 9000`).
 
@@ -115,6 +115,50 @@ An input is 2.3 MB and the state 35 MB. The screen is bound by memory: rows are 
 
 ## What stays
 
-- A mild outage of all callers that later becomes total stays one row, with the early start. Its causes and effects go by the time of the rise.
 - A lone caller needs six failures of six, where 0.5.1 took four. Four would alarm by chance several times an hour among 300,000 paths at 2% (estimated).
 - Failing relays page unless a log shows that their callers are served. Flows can't tell a dead spare's health checks from a pool that is partly dead.
+
+## Fine points of an outage and its rows
+
+Where [the rules for a page in doubt](page-or-not.md) differ from this table, they hold.
+
+An *outage* is an interval in which calls to one service go wrong [more than chance](../docs/answers.md#more-than-chance) would give. The cluster judges each window as it comes and records the outages, and every verdict in every answer is drawn from those records. So a range only selects outages, and never changes their times, victims or counts. Verdicts may trail the watermarks by 5 s, or by up to a minute in a large fleet, where judging all open windows takes over a second. Beyond that the answer is `stale`. So is a list of outages that owes a verdict on new callers' failures, and so is one about a backlog that has yet to be judged.
+
+| In [`/v1/outages`](../docs/api.md#asking) | Meaning |
+|---|---|
+| `kind` | `failing`, or [`unrelayed`](../docs/answers.md#calls-that-are-not-relayed). Flows and requests are judged apart, and so is each region. Their outages are one row if they overlap and begin within 15 minutes |
+| `since`, `until` | To the window, or to the hour if `coarse`. `until` is absent while it goes on. A slow rise is dated again as it grows. A far worse one that follows 10 steady minutes is another outage |
+| `calls`, `failed` | All of the service's flows in that time, or its requests if `by_requests` |
+| `victims` | Each path that it hurt, with its own times and counts. A victim stays one if it stops calling. One behind a middlebox has `via`, and no `failed` unless a log shows it. A ghost is never a victim |
+| `state` | `provisional` until the windows that showed its end are final, in every region. What is found after those is another outage, even if it began as early. A late lease may correct or withdraw it until then |
+| `unwatched_since`, `not_seen_to_recover` | Only good calls end an outage, and only if a port at which it failed answers again. Until then it becomes no milder. It goes on while its probes or logs are missing, and is given up after a watched hour with no calls, or once those sources have ended |
+| `released` | Some calls went to addresses that the service last held. Those count if it has none left, or their caller no longer gets through. Their edges stay on `(unattributed)`, or on the address's new tenant |
+| `severity` | `critical` if at least 5% of the service's calls in one region go wrong, and then until fewer do beyond chance. That leaves out [expected failures](../docs/operating.md#expected-failures), machines' calls, and a `closed_port`, at which no call has been seen to succeed, unless callers that used to get through have moved there. It also leaves out the `excuse` `turned_away`: a middlebox returns errors of its own to lesser callers, who get no less than they did, while it serves others, as a rate limit does. If spans fail more than all requests do, their share counts |
+| `root`, `caused_by` | A critical outage explains that of a victim which began from a minute before it to 15 minutes after, for as long as it lasts. One that nothing explains is a root. So are all in a cycle that nothing else explains. A service that reaches nobody is not explained by a callee that serves all others, and explains such callees if it has several |
+| `or_root`, `may_be_root` | The services whose fault would give [the same calls](../docs/limits.md). Their own outages have `may_be_root` |
+| `pages` | It is a critical root that goes on, and a whole window has ended since it showed. If under half of the flows fail, as in a redeploy with late leases, a settled window must show it, or 3 minutes of open ones. It pages until its end has settled, for 5 minutes at most, since good calls may be those of an address's next tenant. An import never pages |
+| `deploy` | The service got a new `version` in the 15 minutes before. `versions` has the failed calls and the workloads of each, and no rate, since good calls are not counted by workload. It is `confined` if the failures beyond the usual rate all went to the new one |
+| `shared` | The `node`, `zone` or `region` that those failures all went to, if the service has workloads elsewhere, and its other failures are within the usual share of all its other calls |
+| `shared_by`, `pages_as` | How many services' roots began in that place within a minute of each other, or joined a zone's or a machine's later. While several are critical they page as one alert, such as `(zone b)`, unless they are under five and as many others are well there. One that fails elsewhere too, or outlasts the rest by 3 minutes, pages by itself |
+
+Other answers have a row under `failing` for each victim's path and outage:
+
+| Field | Meaning |
+|---|---|
+| `outage`, `since`, `ended`, `flows`, `failed` | The outage's id, and the victim's own times and counts in it |
+| `ongoing` | The caller had not been seen to recover as the range ends. `total_ongoing` counts the confirmed ones, and only those colour a blast radius |
+| `recent_flows`, `recent_failed` | The counts of the range's last 30 s, or of its last hour in older history |
+| `last_failed` | The end of the last window with a failure |
+| `or_earlier` | The time before `since` was not watched, or is kept only by the hour. The map writes `≤` |
+| `brief` | The outage is over, and under 5% of the range's flows failed |
+| `inconclusive` | The failures are in no outage, or theirs was not seen to recover (`unrecovered`). That is no alarm, and no all-clear |
+| `confirmed` | False for a path that may be a ghost. Such a row is in no outage |
+| `relay`, `behind`, `onward` | The caller is a middlebox. `behind` names the callers whose edges went on by its relays: they are *hit*, with no failures of their own. A question gets the rows of every relay on its edges |
+| `spared` | As many relays got through as the callers `behind` had flows, or the middlebox's log shows no more errors than usual. The failures may all be health checks or retried attempts, so those callers only *may be hit* |
+| `front`, `targets`, `via`, `uncertain` | The calls [failed in front of](../docs/answers.md#calls-rejected-in-front-of-a-service) `targets`. `via` has the middleboxes before the callee |
+
+A pair outside any outage has a row, with the range's counts, if 5% of its flows failed in the range or in its last 30 s. Where the answer's other calls have a background of 20 failures or more, the pair must also stand out from that by three standard deviations.
+
+### More than chance
+
+Each path has a usual share of failures, which is held between 0.1% and 2% and is frozen during an outage. An outage opens once some calls have at least 2.5 times that share, and chance would give so many about once in 500 million tries. A service's sum is judged as well as each path, so quiet callers are evidence for each other. With no earlier traffic to go by, that takes six failures of six calls.

@@ -35,3 +35,15 @@ between its calls all made up for verdicts with no memory, and are gone.
 They are in the control state, so nodes and backups agree. They apply on asking, and change no record, so taking one back pages again at once.
 A victim with several ports is expected only if all are: otherwise a declaration for a metrics port would hide the same caller's real calls.
 An edge has no ports, so `unused` takes them from the outages, and counts any failure that no victim's time covers.
+
+## Fine points of the fleet's series
+
+| Series | Labels | Gives |
+|---|---|---|
+| `leasemap_failing_since_timestamp_seconds` | `service`, `severity`, `root` | The start of its gravest outage. `root` is `true` only if that pages |
+| `leasemap_failing_service_info` | `service`, `team`, `tier`, `regions`, `outage`, `cause` | 1. `/?outage=ID` is that outage's page, and `cause` has its deploy or place in words |
+| `leasemap_failing_slow` | `service` | 1 if that outage is of [slow requests](../docs/access-logs.md#slow-requests) |
+| `leasemap_failing_expected` | `service` | 1 if all its failures are [expected](../docs/operating.md#expected-failures) |
+| `leasemap_failing_up` | | 1 if the node's answer is fresh and whole. Only then does a missing series mean that an outage is over |
+
+A scrape has every service that pages, and others up to 500 in all. Services that [fail together in one place](../docs/answers.md#failed-calls) page as a `service` such as `(zone b)`, which has no team.

@@ -97,6 +97,7 @@ In the 30 s after the return node 0 used 1.6 to 1.9 cores. Attributing flows too
 ## What was wrong at first
 
 - A caller of a proxy whose only hop onward was parked showed as unresolved, and confirmed. A path is now in doubt as soon as it reaches such a middlebox, even if that hop has no callee yet.
+- A flow that was added to a sealed window counted as parked at any middlebox, even one that only a live source's routes decide. `TestAFlowForAWindowWithParkedOnesIsNotLate` failed on that once other changes had shifted its random draws. Only a proxy that is followed by its hops, or a silent source's middlebox, is now in doubt there.
 - A proxy's backends and habits were cached by their stretch of files alone, as those never used to change. So a final answer could lack a backend whose hops had been parked, for as long as anybody kept asking.
   The fault test found it, as 17 of 19 nodes left one target out. Such keys now hold where the drafts start.
 - A shard whose last drafted minutes were empty sealed its next minute before folding the returned rows in, and lost them. The fault test found it on a new shard.

@@ -54,3 +54,12 @@ The guess was that Raft's messages were the cost. Profiles showed system calls a
 wake-ups, and the largest saving came from the connections' keep-alive timers. Feeding
 learners less often made no difference that this measurement could see. The nodes that
 everyone talks to still miss the goal of 5%: their frames grow in line with the cluster.
+
+## Fine points of zones and drains
+
+A group's copies go to as many different `--zone`s as there are. With three zones or more, the cluster survives the
+loss of one. With two, it survives only the loss of a node. Give each zone about as many nodes as the others, since
+with three zones each holds a copy of everything. Control and the roster have five voters from five nodes on, unless one zone would then hold three. To change a node's zone, restart it with the new one.
+Until its copies have moved so that any one of three zones can be lost, the cluster is not healthy, and status says `the loss of zone ZONE would stop` some groups.
+
+A drain or removal is refused if fewer than three active nodes would be left. A silent node can be drained all the same: it keeps its copies, and windows get no `node_out_of_reach` for it until it has been back.

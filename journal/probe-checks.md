@@ -19,7 +19,7 @@ with a wide port range and all gossip outside the totals (paths-1, 2, 4). It als
 | Believe conntrack, the ports or memory unless another contradicts it | Once a server speaks first after a flush, its client's stream is undirected for as long as it lasts. 0.4.1's test requires that flow |
 | **Weigh the three. Drop a reply only if nothing calls it a call** | Built. A doubt is still undirected |
 
-Each of the three has one vote. At first the ports and a remembered call could weigh 2, which [turned some edges round](bug-lanes.md).
+Each of the three has one vote. At first the ports and a remembered call could weigh 2, which [turned some edges round](bugs/lanes.md).
 
 A server that pushes after all three have forgotten sends the same packets as a one-way client. The probe calls that a new exchange, as 0.4.1 did.
 
@@ -102,3 +102,54 @@ by arithmetic, millions of lookups a second, and a new description from every pr
 - A guest with no route is stated only for as long as its link exists (wires-1).
 - A quiet machine keeps its address against a newer one (lists-10). Callers already go on without it unless it has forwarded that socket.
 - A query to loopback is known by its sender once NAT has changed its port (lists-12), and the routing table names the broadcast addresses (packets-13).
+
+## Fine points of which probe reports
+
+A caller with no probe is counted by the callee's probe, or by an earlier one whose machine stops or masquerades the call. A guest that runs a probe of its own counts its own calls and its containers', once its host has heard of that.
+
+**A router counts only for the callers that it is given.** It only witnesses the other calls that it passes on between machines with no probe.
+
+```sh
+sudo leasemap-agent probe --dir /var/lib/leasemap-probe --unprobed 10.8.0.0/16 --counts-for 10.8.0.0/16
+```
+
+Give `--counts-for` up to 64 ranges of callers whose calls pass that router. It then counts those that are dialled to an address with no probe. Another gateway counts only those that it gets straight from their caller, and stops, masquerades or leads to a guest; it leaves even those if the first machine bridges other machines' frames.
+The cluster refuses a range that overlaps one of a probe that started earlier, until that probe stops or is retired. It grants none while a probe of 0.5.1 or earlier runs. A probe whose range is refused, or not yet granted in its first seconds, witnesses those calls and gives `probe_blind`.
+
+A probe witnesses a new pair of addresses and port at once, and again in each window. A machine that
+masquerades also sends a *translated* witness of each callee in each window, with the call's outcome, so that it does not seem to be a caller itself. It stays a possible caller for the undirected datagrams that it masquerades.
+
+A datagram that another machine's firewall drops is a good flow and a failed witness. If it was masqueraded, that witness names the machine that did so, as a failed possible caller.
+
+**Wrong counts get a notice.** Each probe [tells the cluster](../api/probed.go) its machine's addresses, and asks about those that it has seen: each 10 s
+in a fleet of up to 2,500 probes, and up to each 80 s in a larger one. A window gets `flows_lost`, and `probe_blind` with an address, if a call there was left to a probe that
+was not running, or may have counted twice. Wrong counts that get none are [open bugs](../docs/known-issues.md#running-the-probe).
+
+A window is final only once its calls have been checked, or else with a notice. The check allows other probes 30 s to
+start or reconnect, or up to 2 minutes while the window still waits for leases. Over 65,536 addresses of one kind between two answers give a notice, even if the ranges are right.
+
+## Fine points of the notices
+
+| Notice | Cause | Remedy |
+|---|---|---|
+| `flows_lost` | The probe was not running, or an address in `--probed` had none | |
+| | It fell behind, or its spool was full, and the kernel's queue overflowed | Give it more CPU, `--buffer` or `--spool` |
+| | A packet that the kernel did not stamp waited over a second, so its time is unknown | Give it more CPU |
+| | It fell over 30 s behind, so conntrack could no longer give a datagram its direction | Give it more CPU |
+| | A UDP stream's Service changed its backend again before the probe could ask where a datagram had gone | |
+| | A datagram may still have been in an NFQUEUE when the probe had to conclude, as over 16,384 waited or the next sweep had come. Or another of its stream was ahead of it there | |
+| | A UDP stream's Service changed its backend, and conntrack tracks it outside its default zone | It ends when that stream pauses for a sweep |
+| | Conntrack missed the start of a busy connection, or does not track it in its default zone, so its direction is unknown. Each end is a possible caller of the other | It ends with that connection |
+| `probe_blind` | The ranges are wrong for the address that it names | Change `--probed` or `--unprobed`, or start a probe there |
+| | A call can't be followed through a published port | [See above](../docs/probe.md#published-ports) |
+| | Calls to a dead neighbour on a bridge go on failing inside their caller, where they can't be counted | It ends with that outage |
+| | The cluster has not granted a range of `--counts-for`, or a probe counted or left a call before it heard that a router's had begun or ended | Give each range to one router |
+| | A router has counted a call at a virtual address, and a later one leads it to a probed machine, which counts it there | Take that caller out of `--counts-for` |
+| | A guest's own probe has just started, has a new range, or was paused or cut off, and its host counted the same calls | It ends at the host's next query |
+| | An address has a new tenant with the last one's hardware address. If that sends UDP from the same fixed port, it is missed for up to a sweep | Give each container a hardware address of its own |
+| | Over 25,000 calls had no answer in 70 s, so a SYN that is sent again may count twice | |
+| | A VXLAN or Geneve link is in another network namespace, as Docker's overlays are, so the calls inside are missed | |
+| | Conntrack is off. TCP connections show only as they open, and UDP other than DNS is undirected | Set `nf_conntrack_max` well above the machine's connections, and add a rule that uses conntrack, such as `ct state new counter` |
+| | A bridge keeps its packets from the IP hooks, so only TCP handshakes are seen on it | Load `br_netfilter`, and set `net.bridge.bridge-nf-call-iptables=1`. The firewall then judges those packets too |
+| | Frames cross a bridge with a VLAN tag, and are kept from the IP hooks likewise | Set `net.bridge.bridge-nf-filter-vlan-tagged=1` too |
+| | IPVS or a flowtable is in use, so long connections may show only as they open | Run kube-proxy in `iptables` or `nftables` mode; remove the flowtable |

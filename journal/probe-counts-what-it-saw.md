@@ -19,7 +19,7 @@ Those with no numbers were judged by reading.
 
 | Option | Verdict |
 |---|---|
-| Each router decides alone, as in 0.5.1 | The first router has the same packets and settings whether or not a second has a probe, so [no such rule is right](bug-paths-5.md). It counted 20 calls of 10, with a notice |
+| Each router decides alone, as in 0.5.1 | The first router has the same packets and settings whether or not a second has a probe, so [no such rule is right](bugs/paths-5.md). It counted 20 calls of 10, with a notice |
 | A declared router stands in for its callers' own probes | Every other probe would only witness them, with no new message. But a call that stays within the subnet passes no router, and would lose the count that its callee's probe gives today |
 | Only the callee's probe and a declared router ever count | A node that rejects outside callers at a Service's address, and every NAT gateway, would lose its counts until it had the flag |
 | **The cluster grants ranges, and tells all probes** | A machine that stops or masquerades a call is the last to see it as its caller's, so it still counts, unless another probe has that caller's range |
@@ -80,7 +80,9 @@ The cost of that lookup was not measured.
 
 The caller's probe asked once, so a call ended at the second of two published ports. Now each backend is offered to the follower as a new callee, by the rule that decides whether any call waits. So a pod costs a further wait only if its port is new or is published somewhere.
 Having the middle machine wait, and state the last backend, was not built: two that forward to each other would hold each other's progress. The middle machine's notice is gone, so a caller of 0.5.1 gets none until it is upgraded.
-A datagram's mark is its sender's socket, which the middle machine's masquerade changes. That case stays open, with the caller's notice.
+A datagram's mark is its sender's socket, which the middle machine's masquerade changes. So that machine states the new mark beside the old, and the caller asks the next one for it.
+Such a call takes 9 bytes of a statement in place of 5, so a NodePort with several backends follows about 7,000 masqueraded samples at a time, not 12,000. Handshakes take no more.
+Working the new mark out at the caller fails under `--random-fully`, and a hash of the datagram's bytes fails when two machines sample different ones.
 
 `TestCallsAreFollowedThroughPublishedPortsOfAndFromProbedGuests` then failed in two runs of two, and passed in two of two before. The host's notice was there, but the caller's probe had given a true one too, and an answer words only the first.
 By reading, it does so if the stopped guest had forwarded that port within about 16 s, whatever this rule does. The test now calls a port that was not used before, and wants the same words.
@@ -95,7 +97,7 @@ If some did after the datagram's first second, it may be among them. It is then 
 One sample with no answer shows nothing, since the answer may have found its gate shut. Two of them, of which the later has data that was sent by the first, are a retransmission.
 That gave a failed witness at first, dated at the retransmission. But the callee's address may have a new tenant by then, and `TestMapEqualsWhatTheFleetDid` got a failed possible caller of a service that nobody had called.
 The connection is older than that tenant's lease, so the row is false in every history. The witness is gone, and k-27 is open again.
-The fix is a record that also has the time at which both ends last spoke, by which the join finds its tenants. A batch has no such field, and progress has mostly passed that time.
+[A later rule](unanswered-calls.md) adds the time at which both ends last spoke, by which the join finds its tenants.
 
 ## Limits
 
@@ -108,12 +110,17 @@ In each row the two histories give the same inputs. The scenes are in `test/know
 
 A second reader confirmed those two, and refused three more, whose histories give some probe different packets. The held datagram has been mended since.
 
+The caller's half of paths-3 was offered as a third. A machine with no probe serves a port, or forwards it, and its caller's card [carries the same packets](bugs/paths-3.md).
+The edge ends at the machine, which was called in both, and the backend's answer warns. `never-probed` in `test/known/paths` asserts that.
+A second reader refused it. The caller's answer is the one that a probed machine gets for a port that it serves, so it claims the first history, and no test asks for more.
+
 | Id | What tells the histories apart |
 |---|---|
 | paths-7 | The backend's probe sees the calls that a balancer passes on |
 | packets-1 | The router sees each call, and the callee's probe counts those that reach it |
 
-A datagram through two machines' published ports is no limit, since the three probes together have the fact. Nor is a failing row that seems over while witnesses fail, or a guest's first calls that its host counts too. Those stay open.
+A guest's first calls that its host counts too are no limit, and stay open. An outage at a dead neighbour now stays ongoing. But the guest may forget the hardware address before enough calls
+have failed for one: in six runs of `dead-neighbour-seems-over`, two had no ongoing row.
 
 ## Tests
 
@@ -127,3 +134,34 @@ The others kill, pause or stop probes, and no window differed without a notice. 
 |---|---|---|---|---|---|---|---|
 | 0.5.1 | 33,169 | 108 | 67 | 68 | 30,488 | 0 | 0 |
 | With the rule | 33,169 | 108 | 67 | 64 | 30,487 | 0 | 0 |
+
+## Fine points of what is reported
+
+A flow's source is the opener before NAT, and its destination is the one after NAT. Loopback, link-local and multicast addresses are left
+out, and so are broadcasts, and the outside of a VXLAN or Geneve tunnel. A call to `127.0.0.1` that NAT sends elsewhere, as to a NodePort, is the machine's own. So is its call to a Service's address that is bound on one of its links.
+One from a guest or another machine that NAT sends to loopback ends at this machine.
+
+| What happens | Flows |
+|---|---|
+| A TCP handshake ends within 3 s | One |
+| It is refused, or no answer gets back to its opener in 3 s | One that is `failed`, however often the SYN is sent |
+| This machine stops a SYN, its answer or a datagram: by a firewall rule, as kube-proxy does for a Service with no ready pods, or because conntrack is full | One that is `failed`. A firewall may hold it for 3 s, as in an NFQUEUE. If packets are still waiting in one then, a datagram is not failed, and gets a failed witness |
+| A UDP or SCTP exchange starts | One, which is `failed` if an ICMP error comes back within a second. With no reply it is not failed |
+| A DNS query goes to UDP port 53 | One for each query, which is `failed` if it has no answer in 3 s |
+| Packets from both ends of a TCP connection get through this machine's firewall, keepalives included | One in each `--sweep` (5 s, and at most 30 s). Progress may trail by that much |
+| The client goes on sending other UDP, or SCTP | One in each sweep. Through NAT, it is `failed` once none has got through for a sweep |
+| A guest asks in vain for the hardware address of a neighbour on its bridge, so that no call leaves it | None, but a `failed` [witness](../docs/answers.md#witnesses-and-undirected-flows) in each window |
+| The opener of a TCP connection sends data again a sweep later, with no answer | None, but a `failed` witness, if the probe heard both ends in the last hour and neither address has changed hands since. It remembers the last 25,000 connections or more |
+| A connection is idle, or otherwise only one end of a TCP connection sends | None |
+
+The probe leaves out its own failed attempts to reach the cluster.
+
+The client of a UDP or SCTP exchange is the end that began it, and an exchange ends after 10 to 20 minutes of silence. The sender of a DNS query is always the client. Otherwise only a conntrack entry
+gives a direction, which the exchange keeps while it has no entry. An entry is not believed if:
+
+- its client's port is in a lower class than its server's (under 1024, under 32768, and the rest);
+- the probe heard the other end first, or that socket has called another port at this address, as with TFTP;
+- the probe could read it only after 30 s, as in a pause. That also gives `flows_lost`.
+
+Any other datagram is [undirected](../docs/answers.md#witnesses-and-undirected-flows): it is in no total, and each end is a possible caller of the other.
+So it is with UDP other than DNS that conntrack does not track in its default zone. But if the end that was heard first has another probe, that one decides, and this one only witnesses that end's datagrams. If such a datagram fails, and nothing says that it is a reply, its sender is a possible caller that has `failed`.

@@ -19,7 +19,7 @@ conntrack's events, and dumped its table every 5 s. On real kernels that had the
 | eBPF | Not built. It needs more than `CAP_NET_ADMIN` |
 | **Headers that nftables copies to NFLOG** (f91b48f) | 87 to 92 MiB with 200,000 busy entries. It sees rejected attempts, and each end's packets apart |
 
-The price is rules in the packets' path, at about 1 µs each; [the manual](../docs/probe.md#cost) has the figures. A set with a timeout lets
+The price is rules in the packets' path, at about 1 µs each; [the manual](../docs/performance.md#other-figures) has the figures. A set with a timeout lets
 one packet from each end through in a sweep, so the probe's work follows connections and not packets. Conntrack is asked about one
 connection at a time. Where it met a connection midway, the direction is a guess, so that flow is reported as lost and not drawn.
 
@@ -122,3 +122,50 @@ reused addresses. Its programs record what they did, and the final map must equa
 node in turn under such traffic, and thousands of calls each count once.
 
 The restart stage first missed calls because it took an ended probe's progress, which is the end of a window, for the new run's.
+
+## Fine points of the probe's rules, cost and corners
+
+It keeps nftables tables named `leasemap`, in the families `ip`, `ip6` and `bridge`. They copy packet headers to NFLOG group 7400. They change,
+drop and queue no packet, and no packet waits for the probe. It changes no kernel setting.
+
+- **It never turns conntrack on, or keeps it on.** It only reads the entries that kube-proxy, Docker or a firewall have the kernel make.
+- **It never removes its hooks,** since the kernel would then drop what waits in any NFQUEUE. A probe that stops leaves the tables empty, and the next run fills them again.
+  To remove them for good, run `nft delete table FAMILY leasemap` for each family.
+- **A killed probe's rules go idle within an hour,** since they work only while a set has an element that the probe renews. A probe that is paused for that long gives `flows_lost`.
+- **From Linux 6.9, `nft flush ruleset` leaves a running probe's tables alone.** Leave them out of a saved firewall, or `nft` will refuse that file while the probe runs.
+  On older kernels, or if the tables were there without the flag `persist`, the probe puts them back within a second, with `flows_lost`.
+
+These are single runs of `go test -C agent ./cmd/leasemap-agent -run '^$' -bench .`, as root, on a shared 32-core AMD EPYC virtual machine with
+Linux 7.3. The last row is from `TestProbeFitsItsManifestWith200000BusyEntries`.
+
+A witness costs the nodes [about what a flow does](earlier-figures.md#witnesses). A machine with 250 calls a second from 3,500 pairs of addresses sends about seven for every ten calls. It
+sends more if most calls are between new pairs, or if it masquerades them.
+
+Checking the ranges costs the nodes too, and the figures here and above are those of release 0.4.1. `go test -C agent ./internal/probe -run '^$' -bench Fleet` starts 20,000 probes together, which see 5M calls a
+second over IPv4 and without TLS, and then kills control's leader. These are single runs of its four parts on a 4-core VM each, against three nodes on an 8-core VM that took no flows.
+No probe went wrongly blind.
+
+| Callers of each machine | The nodes' cores beyond an idle cluster's 0.18 | In the first 20 s |
+|---|---|---|
+| 3,510 pods | 0.03 | 2.2 |
+| Any of 360,000, each with a route of its own | 0.07 | 3.0 |
+
+The aim is under 5% of what [the Kestrel load](../docs/performance.md) takes, or about 0.12 cores.
+
+- A machine that is itself a container, and bridges only veths, can't tell which ports are its guests'. It needs `--counts-for` to count the calls that cross that bridge between addresses with no probe.
+- No large fleet has been measured in which most machines call or forward published ports. Each that does makes a request every 2 to 10 s.
+  A forwarding machine's description has 5 bytes for each call of the last 80 s or more, up to 64 KB.
+- A call is followed through up to nine machines' ports in a row, with one more wait for each. The first call to a port of another machine's own process is a possible caller until that machine's probe has said that it does not forward the port.
+- Undirected datagrams are not followed through a published port. Their sender and the forwarding machine are possible callers of each other.
+- If a published port moves a running UDP exchange to another backend, and the exchange ends within a sweep, its last flow may count for the earlier backend.
+- A machine's containers and virtual machines are those behind its veths, and behind taps that have the `vnet_hdr` flag, as hypervisors' do.
+  Any other tap leads to other machines, as a VPN's does, while a program has it open.
+- A bridge of veths with a default route in another table leads to other machines, unless the rules pick that table only by its guests' addresses.
+- If the main default route is missing, or leads through a veth or a bridge of veths, the machine may itself be a container. That link and any veth with a gateway then lead to other machines. The calls of containers there are only witnessed.
+- A witness names the tenants that its addresses had at its own time. If one changes hands before the next witness is due, only the check of the ranges shows that tenant's uncounted calls.
+- If two services have counted calls in a window, witnesses don't show that some more went uncounted. The check of the ranges does, except for some calls through a load balancer.
+- A call to a published port ends at its machine, with no notice, if that never had a probe, or is a guest whose probe stopped before its host's started. An answer about the container's service warns with `callee_unprobed` if it has no caller, and is on no probed machine or on one that got its probe later, or the range is from a backup. It also warns beside callers while a machine that is leased as `node:NAME` has no probe. So does a list of callees, or of all edges, with an edge that ended at such a machine before it got a probe, for as long as it is leased. The [known issues](../docs/known-issues.md#running-the-probe) have this and the probe's other wrong answers.
+- If a failing UDP stream outside conntrack's default zone gets a backend in the middle of a sweep, it may have one more failed flow.
+- A server that speaks first after 10 minutes of silence, or after the probe's start, begins a new exchange as its client if conntrack has lost the entry and its port is in no lower class than the other's.
+- A DNS answer that comes in fragments may count though only the first arrives.
+- The tests use real kube-proxy in `iptables` and `nftables` mode. They cover neither SCTP nor a kernel with IPVS or flowtables.

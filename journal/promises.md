@@ -5,7 +5,7 @@ It then recorded what clients sent and got back while nodes, lease sources and r
 
 ## What holds each promise
 
-Names in lower case are rules of the [fault test](../docs/promises.md#running-the-fault-test). That test sends no access log, asks only about edges, hops, owners and sources, and shortens
+Names in lower case are rules of the [fault test](../test/faults/README.md#running-the-fault-test). That test sends no access log, asks only about edges, hops, owners and sources, and shortens
 the settings' durations. *Views* is a one-off script for those gaps, [described below](#the-runs). A row with only a Go test has not been checked while real nodes fail.
 
 | Promise | Held by |
@@ -53,7 +53,7 @@ the settings' durations. *Views* is a one-off script for those gaps, [described 
 
 ## The runs
 
-These are all the runs, made two at a time on a 32-core machine that other work overloaded. Their names are those of [the tests' page](../docs/promises.md#running-the-fault-test).
+These are all the runs, made two at a time on a 32-core machine that other work overloaded. Their names are those of [the tests' page](../test/faults/README.md#running-the-fault-test).
 To save time, each list of faults was played about once. `short` and `moves` held a fault for at most 6 s, `link` and `disk-hung` held theirs for 40 s, and `parked` and `loaded` streamed 200,000 flows a second.
 `waits` had three regions. That page's other runs were not made, among them `outgrow`, `scan`, `streams`, `memory` and the flapping and paired faults of nodes.
 

@@ -62,7 +62,7 @@ To pass with the list of ports, the fleet's test had stopped masquerading TCP 30
 
 ## Matching by connection
 
-Release 0.4.0 gave a call the backend nearest in time, and testers found eleven bugs in that ([agents-8](bug-agents-8.md) is the plainest). The sections above describe it.
+Release 0.4.0 gave a call the backend nearest in time, and testers found eleven bugs in that ([agents-8](bugs/agents-8.md) is the plainest). The sections above describe it.
 Now the port's machine states a mark for each call, and the caller's probe asks for its own marks.
 
 | Mark | Why |
@@ -84,3 +84,25 @@ A call that can't be matched now ends at the machine, where some were dropped be
 These are worked out, not measured. `BenchmarkFleet` has not been run on this change.
 
 In single runs, 20,000 calls in 25 s through a NodePort whose pods were being replaced were exact, with no notice. So were 150 calls through a Docker port from a probe of 0.4.0, to an old probe and to a new one.
+
+## Fine points of following a call
+
+A call to another machine's NodePort, or to a port from Docker's `-p`, is one edge from the caller to the container, masqueraded or not. It needs
+no setting. The probe on that machine tells the cluster where the port led each call, under a *mark* that both machines know: a handshake's sequence number, or else a hash of the
+caller's socket as it is between them. The caller's probe holds the call until it has [asked](../api/forwards.go). That takes a few seconds, and its progress waits too. Meanwhile a witness shows the call as it was dialled.
+Each of the three steps is taken every 2 s, or every 10 s with 20,000 probes.
+
+Once a call has got through to a socket that is not forwarded, calls to it wait no more. Until then a call to an address in `--probed` waits if it is
+masqueraded or the machine's own, if some machine forwards that port number, or if the probe has not called that number before. If the address is no probed machine's own,
+it waits only for the last step. If the address has moved, and no machine has lately forwarded that socket, a call does not wait for the one whose probe has gone quiet.
+
+A call that can't be matched ends at the address that was dialled, with a notice:
+
+| If | Notice |
+|---|---|
+| It did not wait for that machine, and was forwarded. Later ones wait, once the probe has [asked again](../docs/probe.md#which-probe-reports-a-call) | `flows_lost`, and mostly `probe_blind` |
+| That machine's probe is not running, did not see the call, has not answered in a minute (or more with a long `--sweep`) while the cluster is up, or is of release 0.4.0 | `probe_blind` |
+| The caller's probe was cut off for over a minute, or holds 131,072 calls already | `probe_blind` |
+| The port has several backends or the call failed, and its machine took 12,000 more calls through published ports before the caller's probe asked. The busiest port is hit first. The number is lower while the nodes are short of memory for the probes' descriptions | `probe_blind` |
+| The container is in a [network](../docs/addresses.md#networks) that is not the caller's | `probe_blind` |
+| The address is not the forwarding machine's own, or is outside `--probed` | `probe_blind` |

@@ -12,14 +12,14 @@ Every run counted every flow. `test/pods/churn.py` had no wrong edge on either b
 
 ## What still went to the range
 
-Those 762 flows are of 61 stays. Nine were in time that the API server had compacted, which gets [a notice](bug-gap-with-no-notice.md). For the other 52 the play's record shows no status with that address before the pod moved, died or was deleted by force. They have no notice.
+Those 762 flows are of 61 stays. Nine were in time that the API server had compacted, which gets [a notice](bugs/gap-with-no-notice.md). For the other 52 the play's record shows no status with that address before the pod moved, died or was deleted by force. They have no notice.
 
 Take a pod that runs at an address and is deleted by force before any status. Or take one that never gets an address, while a machine of the range uses the same one. The API server says the same in both, so the source can't tell which address to doubt.
 
 | Option | Verdict |
 |---|---|
 | Doubt every range while some pod's address is unknown | In a large cluster that is nearly always, so no range would name anything |
-| Doubt the blocks that pods have been seen in | First rejected, since it unnames the machines that share a subnet with pods. It was [built later](bug-pods-21.md): the data can't tell those from the pod either |
+| Doubt the blocks that pods have been seen in | First rejected, since it unnames the machines that share a subnet with pods. It was [built later](bugs/pods-21.md): the data can't tell those from the pod either |
 | A notice for each such pod | It would be on most windows |
 
 A node's own pod range is already leased to nobody. Where pods take addresses from a shared pool, the operator can say the same with a static line for the pool, as `(unattributed)`.
@@ -47,6 +47,6 @@ The play is `LEAKS=1 SEED=7101 python3 test/known/pods/fleet-under-faults.py`. T
 | 7401 to 7410 | The agent of 07ecba2d, with a fix for those 20 | 121,079 | 0 | 1, in seed 7407 | 38.3% |
 | 8101 to 8110 | 95926b59 | 128,357 | 0 | 0 | 37.0% |
 
-The machine was overloaded, and runs of one seed differ, so the lower unattributed share is no gain. The 20 flows went through a gateway to [its former backend](bug-last-routes-of-a-pod.md).
+The machine was overloaded, and runs of one seed differ, so the lower unattributed share is no gain. The 20 flows went through a gateway to [its former backend](bugs/last-routes-of-a-pod.md).
 
 The play has no machine that only the range names, so its unattributed share does not show the cost. With seeds 7301 to 7310, `whois` gave the range a vacant address in the pods' /24 for 15 of 1,900 seconds, and one in another /24 for all of them.

@@ -11,7 +11,7 @@ The other two seeds have map outages, in which the earlier code took no snapshot
 
 ## Pods that go unreported
 
-Seeds 0 to 239 then still gave 37 wrong calls, in 8 seeds. In each, no snapshot had the true tenant at the address, and none had the previous tenant's exit from it: [kube-27](bug-kube-27.md).
+Seeds 0 to 239 then still gave 37 wrong calls, in 8 seeds. In each, no snapshot had the true tenant at the address, and none had the previous tenant's exit from it: [kube-27](bugs/kube-27.md).
 
 | Seeds 0 to 239 | Calls | Unattributed | Wrong |
 |---|---|---|---|

@@ -65,7 +65,7 @@ A bit for "failed" beside the status would have changed all three, and only kept
 |---|---|---|
 | Traefik's error page overwrites the server | `Overhead` holds the first attempt's time, but a slow middleware looks the same, so it needs a threshold | Trust a service that has its router's name or has served it. The router is the upstream, since a line with no server has no service |
 | Traefik's service fails from the log's first line | `OriginStatus` and `OriginContentSize`. With Traefik 3.7, a backend's own 503 and an error page in its place agree in both, whatever the page's server answers | No backend, and a known issue. The rule above stands |
-| Traefik logs 200 with an `OriginStatus` of 0 | An error. A backend that died mid-body gave that line, but so did clients that left a download or an event stream, so each closed tab would count | A note, and a known issue |
+| Traefik logs 200 with an `OriginStatus` of 0 | An error. A backend that died mid-body gave that line, but so did clients that left a download or an event stream, so each closed tab would count | [A warning](#replies-that-break-off) |
 | A stale endpoint | Dropping the backend of every flagged failure loses it for a Service with several, and for a route to another Service | Only if it was never reached, and the cluster is the called Service's |
 | An inbound line with no mesh TLS | Counting it is right if the caller has no sidecar, and counts twice in a mesh with TLS off. A notice would be on every answer there | Leave it out, and warn with its count |
 | `%GRPC_STATUS%` | Some releases infer it from the HTTP status for any request | The header and the trailer |
@@ -73,6 +73,29 @@ A bit for "failed" beside the status would have changed all three, and only kept
 
 `TestRealProxiesLinesHaveTheRightOutcomeAndBackend` holds the rules to the real programs. Envoy was not run.
 The seeded test of rotations, run once with 3,000 seeds, also found an older double count: a copy that got the inode of a deleted empty file.
+
+## Replies that break off
+
+nginx 1.22 was run with backends that closed, reset and stalled after a good status, with fixed and chunked lengths, buffered and not.
+
+| Evidence | Result |
+|---|---|
+| `$upstream_status`, `$request_completion` | 200 and `OK` in all twelve cases, as for a whole reply. The second is empty only if the client left |
+| `$upstream_response_length` against the header | It shows the six with a fixed length |
+| `$sent_http_connection` | `close` in all, but also for the whole replies |
+| **The error log** | A line just before the access log's in all twelve, and none for a client that left |
+
+So the reader pairs those lines, by connection or else by client, and by backend. An error's time has no zone, so it can't be a request by itself.
+
+A container runtime may write the error after the request. An error that no later request takes now fails the last one of its connection, or else of its client and backend, that ended no earlier, by the minutes and seconds that all zones share.
+If that has been sent, its windows get `flows_lost`. A record that only adds an error was not built: if the request's own batch were late or refused, a row would have more errors than requests.
+The seeded test, run with 2,400 seeds, found three faults in the first version. In each, two errors came to want one request.
+Keeping those requests costs a wrapped line 190 bytes of garbage. `BenchmarkParse`'s two million nginx lines took 2.9, 2.6 and 2.2 CPU-seconds before, and 3.1, 2.5 and 2.7 after, alternately on a busy machine.
+
+Traefik 3.7 has no such line below its debug level. That is a limit, which a second reader has confirmed for the answers that warn: in one history the backend dies after its status, in the other the client leaves,
+and the two lines agree in `DownstreamStatus` 200 and `OriginStatus` 0. `TestRealProxiesLinesHaveTheRightOutcomeAndBackend` plays both. The request is `interrupted`: no error, and
+every answer that reads its row warns. A notice for the whole source was rejected, since one closed tab would mark every service. A service of event streams now always has the warning.
+`failing` and the list of outages read the range's requests for it, unless they show something failing or paging already. Every open map polls those, so each shard says whether it has such a reply since the range began, and otherwise nothing is read. Each region warns of its own.
 
 ## Importing
 
@@ -111,8 +134,68 @@ Drills with real nginx showed "No changes" for a ninefold retry storm, a flat ti
   Nothing records which source reads which proxy's log, so a reader that was just started would make every caller surely new. A change is therefore sure only if its log has lines at both ends of the quieter range.
 - **Errors with no backend** move to their upstream's service as they are read. Moving them in the shard would need every shard to hold the rows by upstream, and would fix a guess in final files. The outage records know the
   service too, but count an outage's whole time and not a range. The cost is one more round for a question about logs, and one or two more while some upstream has no backend. Neither was timed.
+  Rows of two services are one only if their upstream is the same. Going by equal times and counts alone lost one of two upstreams' errors.
   `no_backend` lets `recompute`, which knows only what lines name, still check each edge exactly.
 
 ## Not done
 
 Hints and samples use flows only.
+
+## Fine points of requests
+
+| Proxy | Also an error | No error |
+|---|---|---|
+| nginx | A reply that broke off at the backend. Only the error log shows that, so it must go to the same file, as it does in a container | A request that `limit_req` or `limit_conn` turned away |
+| HAProxy | A reply that broke off at the server's end, such as 200 with `SD` or `sD` | A request that was tarpitted or denied, or that its client never finished |
+| Traefik | | A WebSocket, which it logs with status 0 |
+| Envoy, Istio | A good status with a flag for a failure, such as `UH`, `UF`, `UT` or `UC`. That is how a failed gRPC call is logged | A request that was rate-limited (`RL`) |
+
+- Traefik's line for a reply that broke off after a good status is the same whether the client left or the backend died. It is no error, and answers that have it warn with `replies_interrupted`.
+- A WebSocket that was opened is no error, however it ended.
+- No default format shows a gRPC error that the backend itself returned. The printed formats of nginx and Envoy do, and so does a member `grpc_status` in Envoy's JSON. The codes that count are 2, 4 and 12 to 15.
+- The default format of ingress-nginx doesn't show a rate limit. Set its `limit-req-status-code` and `limit-conn-status-code` to 429.
+
+### Whose error it is
+
+| Case | It counts at |
+|---|---|
+| A retry | The last server that was tried. `0.0.0.1`, which ingress-nginx tries when it has none, is no server |
+| The server did not answer, and its address has changed hands since it last did, or that was over an hour ago | No backend, and so [its upstream's service](#requests) |
+| nginx fetched an error page | The server that failed. If none did, it has no backend |
+| Traefik may have fetched an error page | No backend, since the line then names only the page's server. That is assumed unless the service has its router's name or has served that router, or the reply has no page |
+| Traefik's server is a host name | No backend |
+| A sidecar or a waypoint could not reach its backend | The Service's address that the client called, since a dead pod's address may have a new tenant |
+
+### Lines that are left out
+
+Each is counted by its reason. `import` and `recompute` print the counts as notes. The agent logs them for each file: when a new reason appears, every 10 minutes, and as it stops.
+
+| Line | Effect |
+|---|---|
+| One that can't be read | Its windows get `flows_lost`. Other lines and files go on |
+| A diagnostic, or a TCP connection's | None |
+| A request over a Unix socket | It has no client, and counts nowhere |
+| An inbound one of a sidecar | The caller's sidecar logs that request. If the caller has none, only its connections are seen, and the agent warns |
+
+### Requests
+
+Each line becomes a **request**: a client called a backend through a middlebox, and got a status. It is attributed, corrected and made final as a flow is, but is in no total of flows.
+
+- It counts in the window in which it ended, so that a timeout shows as failing now. An end is unattributed if its owner changed while the request ran.
+- An edge has `requests` and `errors` where a log shows them. One that only a log shows has `flows: 0`, and the middlebox in `via`.
+- An error that found no backend is on the edge to its upstream's service, which counts it in `no_backend` too. That service must be the only one that the upstream had in the range and the hour before, or the day before if it had none in that hour. Otherwise, or if the client is a middlebox, the error stays on the row that ends at the middlebox. Either way it is in the failing rows of the upstream's last backends.
+- A pair is failing if its requests or its flows are. Where there are no requests, leasemap sees connections, and not errors or slowness.
+- A log never removes a possible caller, since an open connection has no line yet. One whose logged requests all went to other backends is `unlikely`, and is folded away, unless it has more flows to the middlebox than its requests account for. A stream can still hide among many short requests.
+- If an inner proxy logs the client from X-Forwarded-For, the outer one's requests from that client end at the inner one. So each reaches its backend once, if both logs have that client in the window.
+
+Wherever an edge has requests, its rates and shares are of those. A table that has such a row says what each row counts: under `RATES OF` in the commands, and by `req` on the map.
+
+| View | With requests |
+|---|---|
+| `callers`, `callees` | `request_rate` and `latest_requests` are the average and the latest rate. The share is of the answer's requests |
+| The timeline | Requests and their errors are drawn above the flows |
+| `changes` | A pair whose requests have changed has one row, marked `by_requests`. It is new or gone only if it has neither flows nor requests in one range. A change is doubtful unless its log has lines from the start to the end of the quieter range |
+| `blast` | A call's dependence is its share of the caller's logged requests |
+| `path` | It is `unlikely` if a caller on it is |
+| `explain --by` | `request_breakdown` shares out the requests by client and by backend, so `--by version` names a bad canary. It has only those whose line names an address of the callee |
+| `unused` | A request is a call, whatever its status |

@@ -50,3 +50,39 @@ The delay is from a new caller's one flow until an answer has it, and in the oth
 | Both at once, with the senders and readers under the race detector | 10 | Up to 325 | 0.40 to 0.53 s | 3.2 s |
 
 The command is `go test ./test/upgrade -v -run RollingThreeNodes -agent PATH`, or `RollingTwoRegions`. No roll was measured at the full load, or with TLS.
+
+## Fine points of the upgrade tests
+
+| Fixture | Holds |
+|---|---|
+| `entries` | A cluster that grew from three nodes to five, killed early in a slot move. No group has a snapshot |
+| `snapshots` | The same, killed later in the move. The groups have snapshots, and entries after them |
+| `backup` | A backup archive |
+
+The clusters have history files of every span, a lease archive, notices, late batches, windows in every state, a source in every slot, and a probe's spool. From 0.3.0 on they also have failed flows, two networks, ranges, rival claims, readiness, a blind probe, a partly late batch, changed settings and a lifted fence. From 0.5.0 on they have claims in an open epoch, a front, witnesses, an import and an announced probe. From 0.5.1 on they have undirected flows that failed. Each fixture also has a record of what was sent and answered.
+
+On every node, the windows and late flows must equal a recomputation, and the watermarks, notices, holders, sources, settings and watched time must be what the release said. From 0.5.1 on, so must each window's edges and relays, open or not. Repeats must get their verdicts. Then the cluster takes more, makes it all final, is killed, and is checked again.
+
+One generated history of flows, events and claims is also played in three orders to a cluster that is killed, and later restored. Its final windows must equal one recomputation. With `LEASEMAP_OLD` set to release 0.5.1's program, the cluster begins as that, and the kill is an upgrade. `.ci/run upgrade` builds that program from the repository's history, and does so.
+
+Three nodes, and then two regions, also [roll](../docs/upgrading.md) under load to a stand-in for the next release and back, and are finalized. That takes two minutes:
+
+```sh
+go test ./test/upgrade -run Rolling -agent /path/to/leasemap-agent
+```
+
+The directories of earlier lease sources are in `agent/internal/ledger/testdata`. That package's tests open each against a cluster that holds the events which it had sent.
+
+A roster names its nodes' ports. So on Linux the test runs in a network namespace if it may, and otherwise waits for its ports between 17000 and 17502.
+
+## Fine points of what the next release must keep to
+
+- If it writes anything that 0.6.0 would misread or drop, it raises `compat.Newest`, and still runs version 8.
+- Until `Host.Version` has risen, it stores and sends only what 0.6.0 would, and refuses input that needs more. It goes on reading the old formats.
+- Whoever proposes an entry chooses its rules, and the entry names them. Applying one never consults the version, which rises at a different moment on each node.
+- Peers' hellos, frame headers, greetings with their roster, and regions' heartbeats stay readable by 0.6.0.
+- It speaks to another region in the version that the request's `Leasemap-Version` names.
+- Its agents go by `cluster_version` in `/v1/routing` before they send anything new, or store what 0.6.0's can't read.
+- It takes all of 0.6.0's flags and requests.
+
+[`test/upgrade`](../test/upgrade/rolling_test.go) rolls nodes and regions under load to a stand-in for such a release.

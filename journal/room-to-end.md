@@ -2,8 +2,8 @@
 
 ## The problem
 
-Valid input killed nodes with 600 MiB in three ways: a flood of leases that settling waited for ([k-4](bug-k-4.md)), ever new routes
-([hulls-3](bug-hulls-3.md)), and the end of a large source ([berths-1](bug-berths-1.md)). The last was in the log, so it killed them again at each start.
+Valid input killed nodes with 600 MiB in three ways: a flood of leases that settling waited for ([k-4](bugs/k-4.md)), ever new routes
+([hulls-3](bugs/hulls-3.md)), and the end of a large source ([berths-1](bugs/berths-1.md)). The last was in the log, so it killed them again at each start.
 An earlier limit answered 400, and was undone for five hangs.
 
 ## The rule
@@ -13,10 +13,10 @@ still taken. A refusal ends as settling frees memory, or else with more memory o
 
 | Hang of the earlier limit | Now |
 |---|---|
-| [berths-2](bug-berths-2.md): retries paused inferred progress | It is inferred up to the refused events. Pausing nothing, as was tried then, lets a heartbeat make them too late |
-| [berths-4](bug-berths-4.md): a port's several routes were not thinned | Instants with the same copies are |
-| [berths-5](bug-berths-5.md): a cut freed nothing, and was not repeated | It is, at the same horizon |
-| [berths-3](bug-berths-3.md), [berths-6](bug-berths-6.md): an import or a listing does not fit | It waits for more memory |
+| [berths-2](bugs/berths-2.md): retries paused inferred progress | It is inferred up to the refused events. Pausing nothing, as was tried then, lets a heartbeat make them too late |
+| [berths-4](bugs/berths-4.md): a port's several routes were not thinned | Instants with the same copies are |
+| [berths-5](bugs/berths-5.md): a cut freed nothing, and was not repeated | It is, at the same horizon |
+| [berths-3](bugs/berths-3.md), [berths-6](bugs/berths-6.md): an import or a listing does not fit | It waits for more memory |
 
 Those three fixes had not been committed, so they were written again. Each has a test that fails without it.
 
@@ -89,7 +89,38 @@ One limit on all names was tried first. It let a flood shut out every other sour
 
 ## Left
 
-- A listing's entry, and the cut that follows any such end, take time in proportion to the table, in which no lease is taken.
+- A listing's end and a cut have since been made to [take turns](turns.md).
 - A table that an earlier release filled far beyond the limit may still need more memory to be ended.
 - No room is kept for ending a route's claim that already has an end. The lists that a listing or a restore keeps are not weighed.
 - A node with less memory than the one that takes a request is not protected.
+
+## Fine points of room for leases
+
+| Record | Bytes | In memory until |
+|---|---|---|
+| An acquire, a release or a revision of a claim | 120, plus its workload's name and labels | Its lease has ended and that has settled |
+| A port's routes, said again together and in time | 250 | It has settled. A source's first and last stay |
+| Any other route event; a revision of a route's claim; each port that a source names | 250; 450; 450 | It has ended, and left retention |
+| `ready` or `unready` | 70 | The same |
+| A service's name, which counts only for the need below | 24, plus twice its length | It has been [freed](freeing-names.md#fine-points-of-names-and-readiness) |
+
+Settled records stay a few minutes longer while there is room, and repeated routes until they take 4%. The shares are of the memory for data of the node that gets the request, so give all nodes the same.
+
+| With a request's news, they would take over | Then |
+|---|---|
+| 25% | A source that is 10 minutes ahead of settling gets 429. So do other sources' leases in the [scope](../docs/scopes.md) of one that is passed over, and their route events once repeats take 4% |
+| 30% | All that has settled is archived at once. A source gets 429 while its progress is past the next window to settle. |
+
+With 4 GiB, 30% is about 6 million lease events. Heartbeats and requests that only repeat what the cluster has are always taken.
+
+The cluster also keeps room to end all that it holds, as a retirement or a listing may. The table's *need* counts a lease or a claim that
+holds three to five times, and routes and readiness one and a half times. A request gets 429, even if settling waits for it, when:
+
+- it would take the need past 60% and its source is ahead of settling; or
+- it would leave less below 70% than it takes; or
+- it has new routes, readiness or names, and its source's would take over three times what is left below 70%.
+
+With 4 GiB that is room for about 2.7 million claims that hold, or 1.4 million ports. A refusal ends by itself once settling frees memory. If one lasts,
+answers and `leasemap status` warn with `lease_memory_full`, and name the source. Give the nodes more memory, or retire the source that has filled it.
+A retired source's routes and names stay for the retention, so lower `retention` to free those. A listing or an import must fit whole, since nothing settles until its end. Other sources' events that wait for it don't count against it.
+The Go client and the agents keep what was refused and state no progress past it, so windows stay provisional until it fits or the source is retired.

@@ -43,4 +43,4 @@ A step of 0.5.1 may be sent again, and a move must not take back what was never 
 
 ## Version, machine and zone
 
-Not built. They fit as three more kinds, keyed by callee and a number for the label, as `Served` is by upstream. They are labels of the callee's lease, so they take the last owner's path: note the failed flows, look their addresses up together, and judge them again in a move, since two tenants of one service may differ. A rate also needs the good flows by label. That can't come from these sums, which have lost the address, so it should come from the number of workloads with each label.
+They are not in any row. Bad calls are counted by the callee's IP, and [the judge looks its labels up](causes.md).

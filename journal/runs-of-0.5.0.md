@@ -51,7 +51,7 @@ taskset -c HALF leasemap bench --rate 5000000 --warmup 30s --duration 150s --clo
 ```
 
 To save time, the two commits ran side by side on 16 cores each, and not alternately or for a whole cycle. The halves were swapped in the second pair.
-So compare within a pair, and not with [earlier releases' runs](whole-cycle.md#release-041-against-040). All six were exact, with no refusal.
+So compare within a pair, and not with [earlier releases' runs](earlier-figures.md#against-release-040). All six were exact, with no refusal.
 
 | | b3e646f6 (0.4.1) | 12991525 | Change by pair |
 |---|---|---|---|
@@ -135,7 +135,7 @@ Four regions of three nodes, 12 to 135 ms apart, on one busy machine. Each had 6
 ### The Kubernetes source
 
 With 150,000 pods of 6 kB each, 5,000 nodes and 10,000 Services on a simulated API server, its peak resident size was 340 to 405 MiB, over first starts and restarts.
-The test is `TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests` in the agent's module, and [its decision](agent-claims.md#memory) says where the memory goes.
+The test is `TestLargestClusterIsListedOnTimeInTheMemoryThatItRequests` in the agent's module, and [its decision](agent-claims.md) says where the memory goes.
 
 ### The probe
 

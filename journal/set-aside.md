@@ -3,7 +3,7 @@
 Release 0.5.1 has only fixes. Commit 63cf28fe holds the work that was done after 0.5.0 (c097749f), as one commit, since its own history was lost.
 Commit d5354d12 sets the tree back. Reverting that brings the features back, and will conflict with the fixes that have been taken from 63cf28fe since.
 
-That tree passed the full CI twice and failed it once, in a browser test that [raced the demo's clock](bug-demo-test-1.md). It calls itself 0.5.0, and
+That tree passed the full CI twice and failed it once, in a browser test that [raced the demo's clock](bugs/demo-test-1.md). It calls itself 0.5.0, and
 its formats reuse that release's version numbers for other bytes, so they must be numbered anew. The figures are from its own journal, and were not measured again.
 
 | Feature | State in 63cf28fe |

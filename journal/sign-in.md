@@ -50,3 +50,15 @@ Admitting one request took this long, in three runs each on a shared machine wit
 | An ID token | 125 to 151 µs | 145 |
 
 A probe's stream is admitted once, so flows pay none of this.
+
+## Fine points of a sign-in
+
+A sign-in is a cookie that lasts for `--oidc-lifetime`, 12 hours by default. It holds on every node with the same key and flags, in any region.
+Without a cookie domain, each host name takes its own trip to the provider. Other sites' pages can't give orders with it.
+
+**If the provider is down,** nodes start, and tokens and existing sign-ins work. Others are asked for a read token, so keep one within reach.
+Add `#token` to a link to skip the provider.
+
+Commands take an ID token that was issued to this client as `--token`: its `azp` is the client, or it has none and no other audience. A node needs the provider once to check those.
+
+Signing out, on the first page, deletes the cookie, and no page that shared it signs in again without a click. It does not sign out at the provider. Someone who leaves a group keeps its role until their sign-in ends.

@@ -54,3 +54,29 @@ A fence that is never lifted passed 200 schedules at first. The old disk was fro
 |---|---|---|
 | `da3e327`, with both fixes | 1 to 10,000, in 16 minutes on 8 processes | 2: the node with no living peer (8244), and the oracle's missing batch (2216) |
 | `ac15de2`, which also bounds open windows' totals | 30,001 to 31,200 | 0 |
+
+## Fine points of a schedule
+
+A schedule runs 3 to 6 nodes with their real code on one goroutine. Only the network, the disks and the clocks are simulated. Its seed decides everything:
+
+- **The fleet:** reused addresses, gateways, proxies, routes, IPv6, failed calls, nested ranges, overlapping networks and rival claims, played live or replayed at up to 200 times the clock's speed.
+- **The senders:** stated or inferred progress, `last`, delays, retries, repeats, reused names, late batches, too-late leases, and batches given up.
+- **The cluster:** the number of founders and shards, snapshots so small that logs are often truncated and sent, and in a third of the schedules counts so slow that stage 1 starts more workers.
+- **The faults:** lost, repeated and reordered messages; partitions, also one-way; pauses; crashes and power cuts; slow, full and failing disks; a wrong clock; nodes that join, drain and are lost. One node at a time may have an old, empty or corrupted disk.
+- **Lasting faults,** in half of the schedules: one node with a slow or hung disk, a slow CPU, delay or loss; one link cut, both ways or one; any of these coming and going, or following a hiccup; and a restart while another node is long gone, with an old disk on either.
+
+All the while, readers question random nodes. Then the faults end, and each answer is checked against `internal/tools/recompute`:
+
+| Checked | How |
+|---|---|
+| Final windows | Whatever any node ever called final equals the recomputation |
+| Settled windows | No hop has more flows than it ends with |
+| Open windows | The total, and its failed part, are never more than count in the end |
+| Batches | Acknowledged ones count once, late ones only under `late`, refused ones never, and unknown ones whole or not at all |
+| Outages | Every node has each final one once and unchanged, from when any first had it. Some schedules plant outages, whose times and counts must be exact |
+| Watermarks | They never retreat. They never pass a truthful source, unless it fell silent and the window says so |
+| Labels | An answer covers what `as_of` claims, and if not stale, all that was acknowledged 5 s before. No count is zero or less |
+| One fault | A quarter of the schedules begin with one lasting fault, or one restart beside a dead node. Within 15 s the sound nodes take flows and give fresh answers, while it lasts |
+| Recovery | Within 4 virtual minutes the cluster is healthy and every window is final |
+
+A second test plays [each pair of faults](../docs/promises.md) on three nodes, and holds new edges to 2 s at p99. A third gives one fleet to clusters of different shapes, in different orders and batches, and compares their windows.

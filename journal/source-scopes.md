@@ -40,3 +40,23 @@ The price is that a silence parks all flows, until `--scope` holds all that the 
 
 Giving each scheduler its own services would park a share 1/n of the flows. Dealing blocks of addresses to them in turn parks about 2/n, since a flow has two ends, and leaves
 no service untouched. The second is the harder case, and needed no change to how flows are made.
+
+## Fine points of scopes and gaps
+
+- A scope stands until it is stated again, and may have 50,000 prefixes.
+- An address leaves it once the source's progress passes the request that left it out.
+- `scope_unbounded` gives it every address again.
+- A scope names no owner. With `"scope_reserved": true`, each prefix of a bounded `scope` is **reserved** for `(unattributed)`, which keeps a name like `internet` off its addresses between tenants. So is another source's range of that very prefix kept off, with no conflict. That lasts from the source's progress as it states the prefix to its progress as it states a scope without it or without `scope_reserved`, or is retired, so retire a source that has ended for good.
+- A prefix that the source leases whole, or that lies in one of its `scope_ranges`, is not reserved. The Go client reserves its scope, unless the source has `SharesScope`.
+- An event outside the scope widens it. It counts from the cluster's fixed time, with a notice if it is too late.
+- A prefix in `scope_ranges` is only ever leased whole, as `0.0.0.0/0` is. It puts no address with a narrower owner in doubt.
+- After a restore a source has every address until it states its scope again, since it may have told the old cluster of a wider one. If it stays silent, all flows from the backup on are parked.
+
+| Gap | Time |
+|---|---|
+| A program restarts without `Resumes` | From its last progress to its listing |
+| A restore, or a move to another cluster | What it has [forgotten](../docs/addresses.md#epochs) of the time that the cluster lacks. The scope that it states by the end of its listing must have all that it leased in that time, or be unbounded |
+| A listing leaves out over 10,000 acquires | From its last progress to that listing. With fewer, only their own addresses are in doubt |
+| `unwatched` or `unreported` | As stated. `in` takes the place of the scope |
+
+Another source's claim that yields `for_good` stays only possible after a gap, since a tenant there would have ended it. Answers have `leases_unwatched`, which names that source, until it ends the claim, or revises it to yield otherwise or to begin later.

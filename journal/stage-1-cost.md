@@ -23,7 +23,7 @@ Figures are CPU-seconds in profiles of `BenchmarkSecond`, one run each and side 
 | Prefetch the listings of IPv6 addresses | 2.7 | 2.7 | No |
 | Queue moves as counts are queued, for `churn` | 3.2 | 3.0 | No |
 
-[Performance](../docs/performance.md#networks-ranges-and-late-leases) has the whole cluster's figures. They show no gain in CPU: the gap
+[Performance](earlier-figures.md#networks-ranges-and-late-leases) has the whole cluster's figures. They show no gain in CPU: the gap
 is still 28%. Meanwhile passes came closer together, and counting began to take notes for the labels on ghosts; neither was timed alone.
 Three fifths of the gap is now outside the join.
 

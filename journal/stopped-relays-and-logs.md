@@ -23,3 +23,17 @@ It now takes a link's last window from its set of windows, and all 1,300 agree.
 
 A range of over 32 windows has no such set, so there those callers still need recent flows. The search also judges at
 most 64 times of stopping for a question, which a whole fleet could exceed while one service does not.
+
+## Fine points of a stopped relay
+
+A call can go into a middlebox and get no further, because the backend's addresses are gone or the middlebox has stopped trying. No flow to the backend fails then. A relay that has had a good flow has stopped once five final windows had calls for it and no attempt. That takes about 2.5 minutes, and waits for a stalled lease source.
+
+The answer then warns with `not_relayed`, even if the relay is back. While it lasts, its callers are listed under `unrelayed`, behind the first middlebox that has stopped, and their edges have `unrelayed_since` and `unrelayed_by`. If the backend is ready and a recorded fact would explain the silence, there is only the warning, and the outage has an `excuse`:
+
+| `excuse` | The fact |
+|---|---|
+| `caller_left` | Callers left as the relay stopped, so the rest may be health checks |
+| `probe_stopped` | The middlebox has no flows at all, and a probe stopped then |
+| `skips_windows` | The relay had paused before, as a pool of connections does. That ends after 5 minutes, and six times its longest pause |
+| `late_relays` | Relays of its whole time, or of its latest windows, came after those were final |
+| `rerouted` | A proxy with no route has since reached another service. Twice is an excuse even if the first has no address |

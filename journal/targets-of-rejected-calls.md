@@ -5,7 +5,7 @@
 A call that is rejected at a front or a proxy ends there, and the service that it was meant for has no flow. Up to 0.4.1 the hop had no port.
 Each question searched raw flows for one, and followed routes again on rows that were already summed over their changes. Four functions did that, each in its own way.
 
-Testers found a bug for each fix: [fronts-11](bug-fronts-11.md), [fronts-2](bug-fronts-2.md), [verdicts-10](bug-verdicts-10.md), and [rulings-3](bug-rulings-3.md) to [rulings-8](bug-rulings-8.md).
+Testers found a bug for each fix: [fronts-11](bugs/fronts-11.md), [fronts-2](bugs/fronts-2.md), [verdicts-10](bugs/verdicts-10.md), and [rulings-3](bugs/rulings-3.md) to [rulings-8](bugs/rulings-8.md).
 A blast radius also confirmed a caller of a shared proxy for the backend that the proxy had last had alone. This design closes them all.
 
 ## The rule
@@ -79,3 +79,20 @@ The first answer, in ms, for 2,000 services with a front and a machine each, of 
 | The whole graph | 111 | 63 | 42 |
 
 With 40 services all took 5 to 14 ms. All three gave the same number of ongoing rows. The change to answers removed 1,750 lines and added 1,400, and storing targets added about 200 more. The estimate had been 450.
+
+## Fine points of fronts
+
+Some addresses are translated on the caller's way, as a Kubernetes Service's is. Calls that get through are seen to end at the backend, and those that are rejected at the address's own name. Give such a *front* a lease with the role `front`, and a route for each port. For several backends, send a route to each at one instant. A route's service may be a pattern, such as `node:*`, for a port that many machines open. None of this changes an edge. A route on port 65535 is not followed. It says only that the service's calls are counted under its backend's name, for the warning `counted_elsewhere`. A source that claims a service's route to itself on that port says that the service is its own: routes that only other sources claim for a pattern are then not that service's. If several sources say so, the routes that they claim for one of its ports are only possible while one of them claims none.
+
+A call that fails at a front counts for the backends whose routes stood for its whole window. One that a middlebox refuses counts for the middlebox, and for the service that its route leads to or, at a proxy, that the same port last led to. The middlebox is then the root, unless it is a proxy whose backend has no ready workload. Errors that a log shows with no backend count for their upstream's last backends.
+
+If a middlebox's route names a front, the edge ends at that front. Its caller is a possible caller of the front's backends, and is `behind` the middlebox's relays to them.
+
+Where the target can't be known, the answer warns with `target_unknown`:
+
+| Unknown | The answer |
+|---|---|
+| A middlebox that leads to several services fails calls that no route explains | Has the warning for each of those services. The outage is the middlebox's |
+| A front's port was not kept, its routes changed within the window, or several of its ports lead to one backend | Has an `uncertain` row for each backend, unless its own outage has those failures. Its caller is only possible in a blast radius |
+
+Where a scheduler reports readiness, `unready_since` says since when the callee has had no ready workloads. The [probe](../docs/probe.md) reports calls that are rejected for that reason as failed; other senders may not see them.

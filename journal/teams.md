@@ -16,6 +16,9 @@ In a trial with labelled pods, an answer named the failing service but not whom 
 
 Sources that disagree are all shown, since picking one could page the wrong team in silence. Within one source the newest running pod decides, or a rollout that changes a team would page two.
 
+A source's word on a service that had moved away stayed beside the new one's. It now lapses while that source has had a lease for the service and has none, and another that has labelled it has one. An inventory that never ran the service still counts, and a service that is down everywhere keeps its last team.
+Having the agents say so was not built: that leaves out other senders, and pods that go while an agent is stopped. The cluster reads its lease table every 10 s instead, and only while sources disagree or have yet to lease what they have labelled.
+
 `failing` is narrowed after its roots are found. Narrowing the graph first would make every team's own service a root. A misspelt team is refused, since an empty list would be an all-clear.
 
 ## Zone and version

@@ -43,7 +43,7 @@ Reserving by default was built first. A sender of scattered addresses must state
 The warning was that every generator had to opt out. They bypass HTTP, so none saw that the decoder dropped the opt-out; a test now sends it every field.
 `TestAPoolKeepsRangesOffForJustAsLongAsItIsInItsScope` has the new rule.
 
-## Two limits that were refused
+## A range with no scope inside it
 
 With a reserved scope, its prefixes are kept from ranges from the first open time on, and both stories end with no owner. Without one:
 
@@ -53,8 +53,19 @@ With a reserved scope, its prefixes are kept from ranges from the first open tim
 | shifts-1 | An empty cluster gets a range from 0 s, a call from one of its addresses at 100 s, and a new source's listing at 400 s | That source never ran before, and a machine of the range called | Its tenant called, and only a lost cluster was told |
 
 In all four the address lies in the range and no reported tenant has it, which is all that a range's name says. `whois` gives the prefix, and no workload of that address.
-But an edge's row has only the range's name, and is confirmed, with no notice. That claims the second history, so a review refused both limits.
-They are known issues, with the scripts `k-25/no-scope` and `shifts-1/no-scope`.
+But an edge's row had only the range's name, and was confirmed, with no notice. That claims the second history, so a review refused both limits.
+
+| Option | Verdict |
+|---|---|
+| An address that has had a tenant never goes to a range | It breaks the documented fallback, and takes a record of every address for ever. Ending that record after a time is a threshold |
+| Refuse a range beside a source with no scope, or such a source | That is every sender written for 0.5.1 |
+| A source's first listing begins with a gap | The cluster can't tell it from a replay, whose ranges would lose all their history |
+| **The answer says what a range's rows count** | It has each range's prefixes under `ranges`, and every interface says that they stand for any address with no known tenant, a scheduler's too. That is true in all four histories. `k-25/no-scope` asserts it |
+| **The operator says that a cluster replaces another** | That is the fact that shifts-1 lacks. With `--replacing` the first tick resumes an empty backup, so the rules of a restore apply, and no new ones. `--await-leases` could not stand for it, since replays use that too |
+
+A second reader refused both again, so they are known issues. The row is still confirmed under the range's name, and its failures are still that name's. What `ranges` adds is said of every range, so it only weakens the promise.
+`--replacing` ends shifts-1 where it is given. Without it the answer is that same row, and `shifts-1/no-scope` runs only with it. A region gives only the prefixes that its own lease table has.
+Questions find them in an index that reads each event and each archive file once. A blast radius had read all of those each time.
 
 ## Tests
 

@@ -4,7 +4,7 @@
 
 Runs of under two minutes end before the first window settles, and so before the labels do any work. Over a whole cycle of five minutes,
 release 0.3.0 took two thirds of 0.2.0's flows per CPU-second. The target is 1.5 times 0.2.0's, or about 400 ns a flow. **It is missed.** This entry has the
-stages and the labels, and others have [the path](cheaper-flows.md), [the shards](applying-steps.md) and [the questions](callers-cost.md). [Performance](../docs/performance.md#against-release-020) has the ratios.
+stages and the labels, and others have [the path](cheaper-flows.md), [the shards](applying-steps.md) and [the questions](callers-cost.md). [Performance](earlier-figures.md#against-release-020) has the ratios.
 
 `leasemap bench` now measures a whole cycle by default. No quicker form agrees with it yet: `--duration 215s` covers the late leases alone, and gave a lower ratio.
 

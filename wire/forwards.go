@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 	"net/netip"
+	"slices"
 	"time"
 
 	varint "github.com/leasemap/leasemap/internal/base/packed"
@@ -50,34 +51,46 @@ type Forward struct {
 	Local bool
 	// Sightings, unless empty, has every one of those calls, as PackSightings gives them.
 	Sightings string
+	// Onward, unless empty, has the Onward of each, in 4 bytes.
+	Onward string
 }
 
 // A Sighting is one call. Its Mark is a number that both machines work out from the connection.
 type Sighting struct {
 	Mark uint32
-	Time int64
+	// Onward, unless it is 0, is the mark that masquerade gave it on the way to the backend.
+	Onward uint32
+	Time   int64
 }
 
 // PackSightings packs a Forward's calls. They must be in order, and the first at its time First.
-func PackSightings(list []Sighting) string {
-	var packed []byte
+func PackSightings(list []Sighting) (sightings, onward string) {
+	var packed, marks []byte
+	changed := slices.ContainsFunc(list, func(s Sighting) bool { return s.Onward != 0 })
 	for i, s := range list {
 		ticks := (s.Time-list[0].Time)/sightingTick - (list[max(i-1, 0)].Time-list[0].Time)/sightingTick
-		packed = binary.AppendUvarint(binary.LittleEndian.AppendUint32(packed, s.Mark), uint64(ticks))
+		if packed = binary.AppendUvarint(binary.LittleEndian.AppendUint32(packed, s.Mark), uint64(ticks)); changed {
+			marks = binary.LittleEndian.AppendUint32(marks, s.Onward)
+		}
 	}
-	return string(packed)
+	return string(packed), string(marks)
 }
 
 // Calls yields the Sightings, as far as they are well formed.
 func (w *Forward) Calls() iter.Seq[Sighting] {
 	return func(yield func(Sighting) bool) {
 		const markBytes = 4
-		for b, at := []byte(w.Sightings), w.First; len(b) > markBytes; {
+		for b, onward, at := []byte(w.Sightings), []byte(w.Onward), w.First; len(b) > markBytes; {
 			ticks, n := binary.Uvarint(b[markBytes:])
 			if n <= 0 || ticks > uint64((w.Last-at)/sightingTick) {
 				return
 			}
-			if at += int64(ticks) * sightingTick; !yield(Sighting{binary.LittleEndian.Uint32(b), at}) {
+			at += int64(ticks) * sightingTick
+			s := Sighting{Mark: binary.LittleEndian.Uint32(b), Time: at}
+			if len(onward) >= markBytes {
+				s.Onward, onward = binary.LittleEndian.Uint32(onward), onward[markBytes:]
+			}
+			if !yield(s) {
 				return
 			}
 			b = b[markBytes+n:]
@@ -100,6 +113,11 @@ func (f *Forwarding) Append(dst []byte) []byte {
 		dst = varint.Append(dst, uint64(f.Sweep))
 		for _, w := range f.Forwards {
 			dst = varint.AppendString(dst, w.Sightings)
+		}
+		if slices.ContainsFunc(f.Forwards, func(w Forward) bool { return w.Onward != "" }) {
+			for _, w := range f.Forwards {
+				dst = varint.AppendString(dst, w.Onward)
+			}
 		}
 	}
 	return dst
@@ -139,6 +157,11 @@ func ParseForwarding(data []byte) (f Forwarding, _ error) {
 		f.Sweep = time.Duration(upTo(Forever / 4))
 		for i := range f.Forwards {
 			f.Forwards[i].Sightings = r.Text()
+		}
+	}
+	if len(r.Rest) > 0 {
+		for i := range f.Forwards {
+			f.Forwards[i].Onward = r.Text()
 		}
 	}
 	if !r.Done() {

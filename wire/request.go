@@ -24,8 +24,10 @@ type Request struct {
 	BackendPort uint16
 	Status      uint16
 	// Upstream is from UpstreamID.
-	Upstream uint32
-	Sidecar  bool
+	Upstream                 uint32
+	Sidecar, Sampled, Stream bool
+	Interrupted, Stalled     bool
+	SilentSeconds            uint32
 	// Duration and Precision are in nanoseconds, as Time is.
 	Duration, Precision int64
 }
@@ -53,7 +55,8 @@ func UpstreamID(name []byte) uint32 {
 func RequestFrom(r api.Request) Request {
 	converted := Request{
 		Time: r.Time.UnixNano(), Src: AddrFrom(r.Src.Addr()), Dst: AddrFrom(r.Dst.Addr()), SrcPort: r.Src.Port(), DstPort: r.Dst.Port(),
-		Status: r.Status, Upstream: UpstreamID([]byte(r.Upstream)), Sidecar: r.Sidecar,
+		Status: r.Status, Upstream: UpstreamID([]byte(r.Upstream)), Sidecar: r.Sidecar, Sampled: r.Sampled, Stream: r.Stream,
+		Interrupted: r.Interrupted, Stalled: r.Stalled, SilentSeconds: r.SilentSeconds,
 		Duration: int64(math.Round(r.Seconds * 1e9)), Precision: int64(math.Round(r.PrecisionSeconds * 1e9)),
 	}
 	if r.Backend.IsValid() {
@@ -66,7 +69,9 @@ func RequestFrom(r api.Request) Request {
 func (r Request) API() api.Request {
 	converted := api.Request{
 		Time: timeFrom(r.Time), Src: netip.AddrPortFrom(r.Src.Netip(), r.SrcPort), Dst: netip.AddrPortFrom(r.Dst.Netip(), r.DstPort),
-		Status: r.Status, Sidecar: r.Sidecar, Seconds: time.Duration(r.Duration).Seconds(), PrecisionSeconds: time.Duration(r.Precision).Seconds(),
+		Status: r.Status, Sidecar: r.Sidecar, Sampled: r.Sampled, Stream: r.Stream,
+		Interrupted: r.Interrupted, Stalled: r.Stalled, SilentSeconds: r.SilentSeconds,
+		Seconds: time.Duration(r.Duration).Seconds(), PrecisionSeconds: time.Duration(r.Precision).Seconds(),
 	}
 	if r.Backend != (Addr{}) {
 		converted.Backend = netip.AddrPortFrom(r.Backend.Netip(), r.BackendPort)
@@ -81,15 +86,16 @@ func (r Request) API() api.Request {
 const (
 	backendWords = iota
 	backendPort  = iota + 3
-	status       // With sidecarBit.
+	status       // With the bits below.
 	upstream
 	durationLow
 	durationHigh
 	precisionLow
 	precisionHigh
+	silentSeconds
 	requestColumns
 
-	sidecarBit = 1 << 10
+	sidecarBit, sampledBit, streamBit, interruptedBit, stalledBit = 1 << 10, 1 << 11, 1 << 12, 1 << 13, 1 << 14
 )
 
 // AppendLog appends a batch of requests to dst. They may be in any order, and are left so.
@@ -109,7 +115,9 @@ func (e *Encoder) AppendLog(dst []byte, h Header, requests []Request) []byte {
 		r := &requests[at.place]
 		e.sorted[i] = Flow{Time: r.Time, Src: r.Src, Dst: r.Dst, SrcPort: r.SrcPort, DstPort: r.DstPort}
 		d[backendWords][i], d[backendWords+1][i], d[backendWords+2][i], d[backendWords+3][i] = r.Backend[0], r.Backend[1], r.Backend[2], r.Backend[3]
-		d[backendPort][i], d[status][i], d[upstream][i] = uint32(r.BackendPort), uint32(r.Status)|markIf(r.Sidecar, sidecarBit), r.Upstream
+		d[backendPort][i], d[upstream][i], d[silentSeconds][i] = uint32(r.BackendPort), r.Upstream, r.SilentSeconds
+		d[status][i] = uint32(r.Status) | markIf(r.Sidecar, sidecarBit) | markIf(r.Sampled, sampledBit) | markIf(r.Stream, streamBit) |
+			markIf(r.Interrupted, interruptedBit) | markIf(r.Stalled, stalledBit)
 		d[durationLow][i], d[durationHigh][i] = uint32(r.Duration), uint32(r.Duration>>32)
 		d[precisionLow][i], d[precisionHigh][i] = uint32(r.Precision), uint32(r.Precision>>32)
 	}
@@ -147,7 +155,8 @@ func (c *Columns) AppendRequests(dst []Request) []Request {
 		dst = append(dst, Request{
 			Time: t, Src: srcs[i], Dst: dsts[i], SrcPort: uint16(srcPorts[i]), DstPort: uint16(dstPorts[i]),
 			Backend: d.Backends[i], BackendPort: uint16(d.BackendPorts[i]), Status: d.Status(i), Upstream: d.Upstreams[i], Sidecar: d.Sidecar(i),
-			Duration: d.Duration(i), Precision: d.Precision(i),
+			Sampled: d.Sampled(i), Stream: d.Stream(i), Duration: d.Duration(i), Precision: d.Precision(i),
+			Interrupted: d.Interrupted(i), Stalled: d.Stalled(i), SilentSeconds: d.SilentSeconds(i),
 		})
 	}
 	return dst
@@ -165,6 +174,21 @@ func (d *Details) Status(i int) uint16 { return uint16(d.columns[status][i] % si
 
 // Sidecar reports whether a sidecar logged the i'th request.
 func (d *Details) Sidecar(i int) bool { return d.columns[status][i]&sidecarBit != 0 }
+
+// Sampled reports whether the i'th request is a span.
+func (d *Details) Sampled(i int) bool { return d.columns[status][i]&sampledBit != 0 }
+
+// Stream reports whether the i'th request is marked as one.
+func (d *Details) Stream(i int) bool { return d.columns[status][i]&streamBit != 0 }
+
+// Interrupted reports whether the i'th request is marked so.
+func (d *Details) Interrupted(i int) bool { return d.columns[status][i]&interruptedBit != 0 }
+
+// Stalled reports whether the i'th record is of a connection.
+func (d *Details) Stalled(i int) bool { return d.columns[status][i]&stalledBit != 0 }
+
+// SilentSeconds returns those of the i'th request.
+func (d *Details) SilentSeconds(i int) uint32 { return d.columns[silentSeconds][i] }
 
 // Duration returns that of the i'th request.
 func (d *Details) Duration(i int) int64 {
@@ -187,14 +211,14 @@ func (c *Columns) Details() *Details {
 	return d
 }
 
-// LongestSpan bounds the sum of each request's duration and precision, to within 9 s. The batch must have some.
+// LongestSpan bounds the sum of each request's duration, precision and silence, to within 9 s. The batch must have some.
 func (b *Batch) LongestSpan() time.Duration {
 	var c Columns
 	if c.Open(b) != nil {
 		return 0
 	}
 	bound := func(low, high int) time.Duration { return time.Duration(c.most(high))<<32 | time.Duration(c.most(low)) }
-	return bound(durationLow, durationHigh) + bound(precisionLow, precisionHigh)
+	return bound(durationLow, durationHigh) + bound(precisionLow, precisionHigh) + time.Duration(c.most(silentSeconds))*time.Second
 }
 
 // most returns the greatest value in one of the requestColumns.
@@ -214,7 +238,7 @@ func (c *Columns) checkRequests() error {
 	switch {
 	case c.Marked():
 		return errors.New("a request has a mark")
-	case c.most(status) >= 2*sidecarBit:
+	case c.most(status) >= 2*stalledBit:
 		return errors.New("a request's status has unknown bits")
 	case max(c.most(durationHigh), c.most(precisionHigh)) > maxHigh:
 		return errors.New("a request's duration or precision is negative, or decades long")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -15,6 +16,10 @@ func (o *serveOptions) awaited() (*control.Expected, error) {
 	expected, err := awaitedSenders(o.awaitLeases, o.awaitFlows)
 	if stored, _ := os.ReadDir(o.data); err != nil && (len(stored) > 0 || !o.create) {
 		return &control.Expected{Unread: err}, nil
+	}
+	if o.replacing && err == nil {
+		expected = cmp.Or(expected, &control.Expected{})
+		expected.Replacing = true
 	}
 	return expected, err
 }

@@ -83,6 +83,7 @@ generate from n machines, give each the same flags and --start, and its own --pa
 Each prints one line, and "leasemap bench verify" makes the report from those.`
 
 type benchFlags struct {
+	zones        int
 	cluster      targetFlags
 	load         loadFlags
 	options      bench.Options
@@ -113,6 +114,7 @@ func newBenchCommand() *cobra.Command {
 	flags, rig := cmd.Flags(), &f.options.Local
 	flags.DurationVar(&f.warmup, "warmup", 0, "how much of the start to leave out of the figures (default 1m50s of a whole cycle; otherwise 20s, or a quarter of a short run)")
 	flags.DurationVar(&f.options.Lap, "lap", 0, "also report the waits for each stretch of this length after the warm-up")
+	flags.IntVar(&f.zones, "zones", 0, "spread the nodes and the probes over `N` zones, zone-0 and on, and count the bytes between those")
 	flags.IntVar(&f.options.Queries, "queries", 200, "queries a second, for the callers of a service over 5 minutes")
 	flags.DurationVar(&f.options.HeavyFrom, "heavy-from", 0, "from so far into the run, also time blast radius, changes and every other kind of question")
 	flags.StringVar(&f.scenario, "scenario", "steady", "steady, hot-key, memory, corrections, new-callers, gateway or overload")
@@ -151,7 +153,7 @@ func (f *benchFlags) complete(cmd *cobra.Command) (err error) {
 	if o.Plan, err = f.load.plan(); err != nil {
 		return err
 	}
-	o.Plan.Warmup = min(fleet.FirstRedeploy, o.Plan.Duration/4).Truncate(time.Second)
+	o.Plan.Zones, o.Plan.Warmup = f.zones, min(fleet.FirstRedeploy, o.Plan.Duration/4).Truncate(time.Second)
 	calm := f.scenario == "steady" && o.Local.Fault.Kind == "" && f.load.outage.Length == 0 && f.upset == fleet.Upset{}
 	if i := o.Plan.Shape.Incident; i.Kind != "" {
 		o.Plan.Warmup = min(bench.SettledWarmup, i.At).Truncate(time.Second)

@@ -7,7 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/tools/report"
+	"github.com/leasemap/leasemap/internal/tools/ask"
 )
 
 func newBlastCommand() *cobra.Command {
@@ -32,8 +32,7 @@ services beyond a hub such as DNS, are folded unless --match, --distance or --gh
 				if ghosts {
 					q.Likely = api.LikelyGhost
 				}
-				a, err := c.Blast(ctx, args[0], q)
-				return covered(a, a.Coverage, !a.HasCallers(), func(p *report.Page) { p.Blast(&a) }), err
+				return replyOf(ask.Blast(ctx, c, args[0], q))
 			})
 		},
 	}

@@ -34,7 +34,7 @@ type serveOptions struct {
 	data, listen, peerListen, advertise, credentials string
 	awaitLeases, awaitFlows                          string
 	region, regionRanges                             string
-	create, insecure                                 bool
+	create, insecure, replacing                      bool
 	node                                             node.Config
 	signIn                                           signInFlags
 }
@@ -75,6 +75,7 @@ A node that listens anywhere but on loopback needs --credentials, which
 	f.DurationVar(&r.RebuildAfter, "rebuild-after", 5*time.Minute, "how long a node may be down before its copies are rebuilt elsewhere")
 	f.StringVar(&o.awaitLeases, "await-leases", "", "lease sources that a new or restored cluster waits for, as `NAME,...` or @FILE")
 	f.StringVar(&o.awaitFlows, "await-flows", "", "probes that a new or restored cluster waits for, as `NAME,...` or @FILE")
+	f.BoolVar(&o.replacing, "replacing", false, "a new or restored cluster takes over the senders of a lost one, so every lease source must list its leases again")
 	f.StringVar(&o.region, "region", "", "the `NAME` of a new cluster as a region")
 	f.StringVar(&o.regionRanges, "region-ranges", "", "that region's addresses, as `RANGE,...`")
 	o.signIn.register(f)
@@ -136,7 +137,8 @@ func (o *serveOptions) serve(ctx context.Context) (err error) {
 		return err
 	}
 	defer env.Close()
-	network := mesh.NewTCP(peers, mesh.Config{Addr: r.PeerAddr, TLS: credentials.PeerTLS(), Log: log})
+	crossed := &zoneMeter{own: r.Zone}
+	network := mesh.NewTCP(peers, mesh.Config{Addr: r.PeerAddr, TLS: credentials.PeerTLS(), Log: log, Sending: crossed.add})
 	defer network.Close()
 	if credentials != nil {
 		go credentials.Follow(ctx, hangups, log, network.SetTLS)
@@ -159,6 +161,7 @@ func (o *serveOptions) serve(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	crossed.host.Store(n.Host())
 	streams, err := stream.NewServer(n)
 	if err != nil {
 		return err
@@ -174,7 +177,7 @@ func (o *serveOptions) serve(ctx context.Context) (err error) {
 			for _, total := range n.Totals() {
 				counters = append(counters, metrics.Counter(total))
 			}
-			return append(counters, regionCounters(fleet)...)
+			return append(append(counters, crossed.counter()), regionCounters(fleet)...)
 		},
 	}), log)
 	server.TLSConfig = credentials.ServerTLS()

@@ -1,4 +1,4 @@
-# The one place for this Kubernetes cluster's settings; see docs/connecting.md.
+# The one place for this Kubernetes cluster's settings; see docs/kubernetes.md.
 # The lease source and the probes run in two namespaces, and each gets a copy.
 apiVersion: v1
 kind: List

@@ -1,4 +1,4 @@
-# The nodes and their guards. They need the Secrets leasemap-node and leasemap-guard; see docs/connecting.md.
+# The nodes and their guards. They need the Secrets leasemap-node and leasemap-guard; see docs/kubernetes.md.
 apiVersion: v1
 kind: Service
 metadata:

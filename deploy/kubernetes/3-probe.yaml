@@ -1,4 +1,4 @@
-# A probe on each node. It needs the Secret leasemap-probe; see docs/connecting.md.
+# A probe on each node. It needs the Secret leasemap-probe; see docs/kubernetes.md.
 apiVersion: apps/v1
 kind: DaemonSet
 metadata:

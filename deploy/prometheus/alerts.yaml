@@ -28,7 +28,8 @@ groups:
         annotations:
           summary: "The cluster refuses flows, so new callers don't show"
       - alert: LeasemapAnswersDegraded
-        expr: leasemap_warning{code=~"stale|partial"} == 1
+        # A lost region makes every node's answers partial, and has an alert of its own.
+        expr: leasemap_warning{code="stale"} == 1 or (leasemap_warning{code="partial"} == 1 unless on (job, instance) leasemap_region_reached == 0)
         for: 2m
         labels: { severity: critical }
         annotations:
@@ -169,6 +170,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} can't use its credential files, and would not start with them"
+      - alert: LeasemapClockBehind
+        expr: timestamp(leasemap_clock_timestamp_seconds) - leasemap_clock_timestamp_seconds > 5
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The cluster's clock at {{ $labels.instance }} is behind Prometheus's, so old answers may pass for fresh"
       - alert: LeasemapClockSkew
         expr: leasemap_clock_offset_seconds > 1
         for: 10m

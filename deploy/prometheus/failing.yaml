@@ -5,12 +5,13 @@ groups:
     # leasemap takes up to 30 s to be sure of a total outage. With a scrape each 5 s, this pages within 45 s.
     interval: 5s
     rules:
-      # One series for each service that pages. A node whose answer is stale or partial is believed only if all are.
+      # One series for each service that pages, or for a place such as "(zone b)" in which several fail together.
+      # A node whose answer is stale or partial is believed only if all are.
       # The series then also stays as it was, since only a fresh and whole answer shows that an outage is over.
       - record: leasemap:failing:root
         expr: |
-          topk by (job, service) (1, min by (job, service, team, tier, regions, outage) (
-            leasemap_failing_since_timestamp_seconds{root="true"} * on (job, instance, service) group_left (team, tier, regions, outage) leasemap_failing_service_info
+          topk by (job, service) (1, min by (job, service, team, tier, regions, outage, cause) (
+            leasemap_failing_since_timestamp_seconds{root="true"} * on (job, instance, service) group_left (team, tier, regions, outage, cause) leasemap_failing_service_info
               and on (job, instance) leasemap_failing_up == on (job) group_left () max by (job) (leasemap_failing_up)))
           or on (job, service) (leasemap:failing:root unless on (job) leasemap_failing_up == 1)
       # This lasts 30 s longer, as nodes learn of an outage at slightly different times.
@@ -24,9 +25,11 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: >-
-            Calls to {{ $labels.service }} are failing
+            Calls to {{ $labels.service }} are
+            {{ if printf "leasemap_failing_slow{service=%q}" $labels.service | query }}slow{{ else }}failing{{ end }}
             {{- range printf "topk(1, leasemap:failing:paging{service=%q,regions!=''})" $labels.service | query }} in {{ .Labels.regions }}{{ end -}}
             , and no other outage explains it
+            {{- range printf "topk(1, leasemap:failing:paging{service=%q,cause!=''})" $labels.service | query }}. {{ .Labels.cause }}{{ end }}
           regions: >-
             {{ range printf "topk(1, leasemap:failing:paging{service=%q})" $labels.service | query }}{{ .Labels.regions }}{{ end }}
           map: >-

@@ -117,3 +117,24 @@ tests:
             exp_annotations:
               summary: "Some calls to catalog have been failing for 5 minutes, too few for a page"
               runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#alerts
+
+  - name: a zone is one alert, whichever services fail in it
+    interval: 5s
+    input_series:
+      - { series: 'leasemap_failing_up{job="leasemap-failing",instance="a"}', values: 1x60 }
+      - { series: 'leasemap_failing_since_timestamp_seconds{job="leasemap-failing",instance="a",service="db",root="false",severity="critical"}', values: 10x5 stale }
+      - { series: 'leasemap_failing_since_timestamp_seconds{job="leasemap-failing",instance="a",service="(zone b)",root="true",severity="critical"}', values: 10x60 }
+      - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="(zone b)",outage="one",cause="These fail there: db, web."}', values: 1x5 stale }
+      - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="(zone b)",outage="two",cause="These fail there: web."}', values: _x6 1x54 }
+    promql_expr_test:
+      - { expr: 'count(count_over_time(ALERTS[2m]))', eval_time: 2m, exp_samples: [{ labels: "{}", value: 1 }] }
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: LeasemapRootFailing
+        exp_alerts:
+          - exp_labels: { job: leasemap-failing, severity: critical, service: (zone b) }
+            exp_annotations:
+              summary: "Calls to (zone b) are failing, and no other outage explains it. These fail there: web."
+              regions: ""
+              map: "https://a/?outage=two&service=%28zone+b%29"
+              runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#an-outage-pages

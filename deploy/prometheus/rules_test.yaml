@@ -34,6 +34,18 @@ tests:
             exp_annotations: { summary: "The lease source east-a is passed over, so flows in its scope are parked" }
       - { eval_time: 10m, alertname: LeasemapLeaseSourcePassedOver }
 
+  - name: a cluster whose clock stands still is behind
+    interval: 1m
+    input_series:
+      - { series: 'leasemap_clock_timestamp_seconds{job="leasemap",instance="a"}', values: 0+60x3 180x5 }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: LeasemapClockBehind }
+      - eval_time: 7m
+        alertname: LeasemapClockBehind
+        exp_alerts:
+          - exp_labels: { severity: critical, job: leasemap, instance: a }
+            exp_annotations: { summary: "The cluster's clock at a is behind Prometheus's, so old answers may pass for fresh" }
+
   - name: parked flows warn before they use up their budget, and their failures name the source
     interval: 1m
     input_series:
@@ -232,7 +244,14 @@ tests:
     input_series:
       - { series: 'leasemap_region_reached{peer="west",instance="a"}', values: 0x10 }
       - { series: 'leasemap_region_reached{peer="west",instance="b"}', values: 1x4 0x5 }
+      - { series: 'leasemap_warning{code="partial",instance="a"}', values: 1x10 }
+      - { series: 'leasemap_warning{code="partial",instance="c"}', values: 1x10 }
     alert_rule_test:
+      - eval_time: 4m
+        alertname: LeasemapAnswersDegraded
+        exp_alerts:
+          - exp_labels: { severity: critical, code: partial, instance: c }
+            exp_annotations: { summary: Answers from c are partial }
       - { eval_time: 2m, alertname: LeasemapRegionUnreachable }
       - eval_time: 4m
         alertname: LeasemapRegionUnreachable

@@ -64,6 +64,7 @@ metadata:
   namespace: {{ toJson .Release.Namespace }}
   labels: {{ toJson .Values.monitoring.labels }}
 spec:
-  {{- .Files.Get "prometheus/backups.yaml" | nindent 2 }}
+  groups:
+    {{- include "leasemap.rules" (list $ (.Files.Get "prometheus/backups.yaml")) | nindent 4 }}
 {{- end }}
 {{- end }}

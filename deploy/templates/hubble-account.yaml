@@ -5,7 +5,7 @@ metadata:
   name: leasemap-hubble
   namespace: {{ toJson .Release.Namespace }}
 {{- $config := get .Values.hubble.flags "cilium-config" | default "kube-system/cilium-config" }}
-{{- if ne $config "none" }}
+{{- if ne $config "defaults" }}
 ---
 # For the settings under which Cilium drops events with no report.
 apiVersion: rbac.authorization.k8s.io/v1
@@ -15,6 +15,8 @@ metadata:
   namespace: {{ dir $config | toJson }}
 rules:
   - { apiGroups: [""], resources: [configmaps], resourceNames: [{{ base $config | toJson }}], verbs: [get] }
+  - { apiGroups: [cilium.io], resources: [ciliumnodeconfigs], verbs: [list] }
+  - { apiGroups: [apps], resources: [daemonsets], verbs: [list] }
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: RoleBinding

@@ -21,9 +21,16 @@ rules:
   - apiGroups: [cilium.io]
     resources: [ciliumnodes]
     verbs: [list, watch]
-  # Only their metadata is read, to name each pod's service.
+  # For the role and routes of the pods that serve them.
+  - apiGroups: [networking.k8s.io]
+    resources: [ingresses]
+    verbs: [list, watch]
+  - apiGroups: [gateway.networking.k8s.io]
+    resources: [gateways, httproutes, grpcroutes, tlsroutes, tcproutes, udproutes]
+    verbs: [list, watch]
+  # Only their metadata is read, to name each pod's service and team.
   - apiGroups: [""]
-    resources: [replicationcontrollers]
+    resources: [namespaces, replicationcontrollers]
     verbs: [list, watch]
   - apiGroups: [apps]
     resources: [replicasets, deployments, statefulsets, daemonsets]

@@ -52,7 +52,7 @@ type Restoration struct {
 }
 
 // Restore fills an empty data directory with its share of a backup. No node may be
-// running on it. Done is called once, on any lane.
+// running on it. Done is called once, on any executor.
 func Restore(env platform.Env, r Restoration, archive io.Reader, done func(error)) {
 	n := &Node{cfg: Config{Shards: r.Backup.Shards}}
 	f, err := replica.NewFounding(env, r.Backup.ID, r.Name, r.Founders, n.kinds())

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/cluster/replica"
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 )
 
 const (
@@ -44,4 +45,18 @@ func (f *filling) lasts(now time.Duration, disk replica.DiskStatus) time.Duratio
 	first := f.samples[0]
 	grown := max(1, s.written-first.written+max(0, s.other-first.other))
 	return time.Duration(min(1+float64(disk.Room)/float64(grown)*float64(now-first.at), float64(longestForecast)))
+}
+
+// parkRoom returns control.Report.ParkRoom. The log's files count as free, since parking frees them.
+func (n *Node) parkRoom(disk replica.DiskStatus) int64 {
+	held, logs := 0, n.count(logKind)
+	for log := range logs {
+		if _, ok := local[*flowlog.Machine](n, logGroup(log)); ok {
+			held++
+		}
+	}
+	if disk.Total == 0 || held == 0 {
+		return 0
+	}
+	return max(1, (disk.Free+disk.LogBytes)/int64(held)*int64(logs))
 }

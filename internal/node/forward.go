@@ -16,7 +16,7 @@ var errSlotMoving = fmt.Errorf("the source's slot is moving to another log, so %
 // forward takes a checked batch to the leader of its log.
 func (n *Node) forward(slot int, data []byte, b *wire.Batch, onCredit bool, done func(wire.Reply)) {
 	request := append(make([]byte, 1, 1+len(data)), data...)
-	if wire.Restamp(request[1:], b.CompleteBefore, b.Clock); onCredit {
+	if flowlog.Restamp(request[1:], b); onCredit {
 		request[0] = 1
 	}
 	n.untilLed(func(done func([]byte, error)) {

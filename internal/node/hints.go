@@ -11,7 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/count/shard"
-	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/ingest/baseline"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
@@ -61,7 +61,7 @@ func (h *judgeHost) Serve(method uint8, request []byte, reply func([]byte, error
 	case method == methodLabels: // This must not wait for a judge that is behind.
 		hinter.learner.Do(func() { reply(hinter.published.Load().updateSince(request, h.n.env.Uptime())) })
 	default:
-		hinter.lane.Do(func() { reply(hinter.explain(request)) })
+		hinter.executor.Do(func() { reply(hinter.explain(request)) })
 	}
 }
 
@@ -70,9 +70,9 @@ func (h *judgeHost) Lead(leading bool) {
 	h.Machine.Lead(leading)
 	if leading {
 		env := h.n.env
-		h.hinter = &hinter{n: h.n, lane: env.NewLane("judge"), learner: env.NewLane("usual"), judge: character.NewJudge(env.Random())}
+		h.hinter = &hinter{n: h.n, executor: env.NewExecutor("judge"), learner: env.NewExecutor("usual"), judge: baseline.NewJudge(env.Random())}
 		h.hinter.published.Store(new(heldLabels))
-		h.hinter.lane.After(pollEvery, h.hinter.tick)
+		h.hinter.executor.After(pollEvery, h.hinter.tick)
 	}
 }
 
@@ -83,21 +83,21 @@ func (h *judgeHost) Close() {
 
 func (h *judgeHost) dismiss() {
 	if h.hinter != nil {
-		h.hinter.lane.Close()
+		h.hinter.executor.Close()
 		h.hinter.learner.Close()
 		h.hinter = nil
 	}
 }
 
 // A hinter feeds a judge with the shards' settled hops and the flow logs' notes. It belongs to
-// its lane, and on learner reads the shards and tells the other nodes what it has published.
+// its executor, and on learner reads the shards and tells the other nodes what it has published.
 type hinter struct {
-	n             *Node
-	lane, learner platform.Lane
-	judge         *character.Judge
-	published     atomic.Pointer[heldLabels]
+	n                 *Node
+	executor, learner platform.Executor
+	judge             *baseline.Judge
+	published         atomic.Pointer[heldLabels]
 	// usual is nil while there are too few settled flows to go by.
-	usual *character.Usual
+	usual *baseline.Usual
 	logs  []notesCursor
 	// unpublished is set from a tick until the labels are published: once all logs have answered, or at the next.
 	unpublished bool
@@ -122,7 +122,7 @@ type notesCursor struct {
 }
 
 func (h *hinter) tick() {
-	h.lane.After(max(pollEvery, time.Duration(len(h.logs))*pollPerLog), h.tick)
+	h.executor.After(max(pollEvery, time.Duration(len(h.logs))*pollPerLog), h.tick)
 	view, leases := h.n.View(), h.n.Leases()
 	if view == nil || leases == nil {
 		return
@@ -168,7 +168,7 @@ func (h *hinter) starved() bool {
 // giveWay frees the evidence, which takes hundreds of megabytes, before flows have to be refused.
 // The judge starts again after usualSpan, as a new leader's would.
 func (h *hinter) giveWay() {
-	h.judge, h.usual, h.learned, h.restUntil = character.NewJudge(h.n.env.Random()), nil, control.View{}, h.n.env.Uptime()+usualSpan
+	h.judge, h.usual, h.learned, h.restUntil = baseline.NewJudge(h.n.env.Random()), nil, control.View{}, h.n.env.Uptime()+usualSpan
 	for log, c := range h.logs {
 		h.logs[log] = notesCursor{asking: c.asking}
 	}
@@ -191,7 +191,7 @@ func (h *hinter) poll(log int) {
 		req.Usual = h.usual
 	}
 	h.n.Host().Call(logGroup(log), replica.Leader, flowlog.MethodNotes, codec.Append(nil, req), readTimeout, func(reply []byte, err error) {
-		h.lane.Do(func() {
+		h.executor.Do(func() {
 			c := &h.logs[log]
 			var r flowlog.NotesReply
 			if c.asking = false; err != nil || h.usual == nil || r.Decode(reply) != nil {
@@ -226,7 +226,7 @@ func (h *hinter) learn(view *control.View) {
 	var next func(i int)
 	next = func(i int) {
 		if i == shards || seen.err != nil {
-			h.lane.Do(func() { h.adopt(view, &seen, h.n.env.Uptime()-began) })
+			h.executor.Do(func() { h.adopt(view, &seen, h.n.env.Uptime()-began) })
 			return
 		}
 		h.n.ReadShard(i, q, func(part shard.Part, err error) {
@@ -278,7 +278,7 @@ func (h *hinter) adopt(view *control.View, seen *hopCensus, took time.Duration) 
 		return
 	}
 	addresses, _, _ := leases.Size()
-	h.usual = character.NewUsual(seen.hops, view.SettledBefore, float64(seen.flows)/max(h.watched, hop.WindowLength).Seconds(), addresses)
+	h.usual = baseline.NewUsual(seen.hops, view.SettledBefore, float64(seen.flows)/max(h.watched, hop.WindowLength).Seconds(), addresses)
 	h.judge.Learn(h.usual, seen.hops)
 }
 
@@ -300,7 +300,7 @@ func (h *hinter) publish() {
 }
 
 func (h *hinter) explain(request []byte) ([]byte, error) {
-	var q character.Question
+	var q baseline.Question
 	if err := codec.Decode(request, &q); err != nil {
 		return nil, err
 	}

@@ -19,7 +19,7 @@ func (n *Node) SubmitImport(r api.ImportRequest, done func(*api.Error)) {
 	case n.starvesImport(&r):
 		done(api.Errorf(api.CodeOverloaded, "%s", control.StarvingReason))
 	default:
-		n.submitOrder(controlGroup, entry, control.DecodeSourceResult, done)
+		n.submitAdminCommand(controlGroup, entry, control.DecodeSourceResult, done)
 	}
 }
 

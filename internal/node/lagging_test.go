@@ -17,19 +17,19 @@ type slowControl struct {
 	delay time.Duration
 }
 
-type slowLane struct {
-	platform.Lane
+type slowExecutor struct {
+	platform.Executor
 	delay time.Duration
 }
 
-func (e slowControl) NewLane(name string) platform.Lane {
+func (e slowControl) NewExecutor(name string) platform.Executor {
 	if name != "control" {
-		return e.Env.NewLane(name)
+		return e.Env.NewExecutor(name)
 	}
-	return slowLane{e.Env.NewLane(name), e.delay}
+	return slowExecutor{e.Env.NewExecutor(name), e.delay}
 }
 
-func (l slowLane) Do(f func()) { l.After(l.delay, f) }
+func (l slowExecutor) Do(f func()) { l.After(l.delay, f) }
 
 func (j *jobs) set(n *node.Node, c api.SettingChange) (changed api.SettingChanged, refusal *api.Error) {
 	j.t.Helper()

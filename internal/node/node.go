@@ -18,6 +18,7 @@ import (
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/ingest/flowlog"
+	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/node/backup"
@@ -66,14 +67,14 @@ type Config struct {
 }
 
 // A Node is a running member. Its methods are safe from any goroutine. Each done is
-// called once, on any lane, and must not block.
+// called once, on any executor, and must not block.
 type Node struct {
 	cfg        Config
 	env        platform.Env
 	disk       *watchedDisk
-	timers     platform.Lane
-	confirmed  platform.Lane // Takes the requests that waited for the clock to be confirmed.
-	surveys    platform.Lane
+	timers     platform.Executor
+	confirmed  platform.Executor // Takes the requests that waited for the clock to be confirmed.
+	surveys    platform.Executor
 	probes     probes
 	labels     labelsCopy
 	outages    *judge.Stage
@@ -85,12 +86,14 @@ type Node struct {
 	host       atomic.Pointer[replica.Host]
 	counters   flowlog.Counters
 	bulk       flowlog.BulkTurn
+	template   join.Template
+	templating platform.Executor
 	// building is set while a shard builds a large history file.
 	building atomic.Bool
 	// unlabelledUntil is the uptime until which this node does without labels for lack of memory.
 	unlabelledUntil atomic.Int64
 	// reading keeps the shards' short reads to half of the cores.
-	reading *platform.Turns
+	reading *platform.Semaphore
 	routes  *shard.RouteCache
 
 	// machines has the local replicas' machines, by replica.GroupID.
@@ -113,12 +116,12 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 			return nil, err
 		}
 	}
-	disk := newWatchedDisk(env.FS(), env.NewLane("trial"))
+	disk := newWatchedDisk(env.FS(), env.NewExecutor("trial"))
 	env = watchedEnv{env, disk}
-	n := &Node{cfg: cfg, env: env, disk: disk, timers: env.NewLane("retry"), surveys: env.NewLane("survey"), reading: platform.NewTurns(max(2, env.Cores()/2))}
-	n.rooms.byLog, n.routes = map[int]heardRoom{}, shard.NewRouteCache()
-	n.confirmed, n.outages = env.NewLane("confirmed"), judge.New(env, judging{n})
-	n.probes.lane, n.labels.lane = env.NewLane("probes"), env.NewLane("labels")
+	n := &Node{cfg: cfg, env: env, disk: disk, timers: env.NewExecutor("retry"), surveys: env.NewExecutor("survey"), reading: platform.NewSemaphore(max(2, env.Cores()/2))}
+	n.rooms.byLog, n.routes, n.templating = map[int]heardRoom{}, shard.NewRouteCache(), env.NewExecutor("template")
+	n.confirmed, n.outages = env.NewExecutor("confirmed"), judge.New(env, judging{n})
+	n.probes.executor, n.labels.executor = env.NewExecutor("probes"), env.NewExecutor("labels")
 	cfg.Replica.Lag, cfg.Replica.Unwritable, cfg.Replica.HungRead = n.lag, disk.unwritable, disk.reads.tick
 	host, err := replica.Start(env, net, cfg.Replica, n.kinds())
 	if err != nil {
@@ -126,9 +129,10 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 	}
 	n.host.Store(host)
 	n.watchStalls()
-	n.probes.lane.Do(n.gatherProbes)
-	n.labels.lane.Do(n.copyLabels)
+	n.probes.executor.Do(n.gatherProbes)
+	n.labels.executor.Do(n.copyLabels)
 	n.timers.Do(n.checkFlags)
+	n.templating.Do(func() { flowlog.KeepTemplate(&n.template, env, n.templating, n.currentView, n.Leases) })
 	n.outages.Start()
 	return n, nil
 }
@@ -146,11 +150,12 @@ func (n *Node) kinds() []replica.KindSpec {
 func (n *Node) Stop(done func()) {
 	n.Host().Stop(func() {
 		n.timers.Close()
+		n.templating.Close()
 		n.confirmed.Close()
 		n.surveys.Close()
-		n.disk.lane.Close()
-		n.probes.lane.Close()
-		n.labels.lane.Close()
+		n.disk.executor.Close()
+		n.probes.executor.Close()
+		n.labels.executor.Close()
 		n.outages.Close()
 		done()
 	})
@@ -219,7 +224,7 @@ func (n *Node) newControl(g *backup.Donor) replica.Machine {
 
 func (n *Node) newLog(g *backup.Donor) replica.Machine {
 	return flowlog.New(g, flowlog.Config{
-		Env: n.env, Cluster: cluster{n}, Files: g, Counters: &n.counters, Bulk: &n.bulk, Starving: n.starving,
+		Env: n.env, Cluster: cluster{n}, Files: g, Counters: &n.counters, Bulk: &n.bulk, Template: &n.template, Starving: n.starving,
 		Starved: func() bool { return g.Host().Roster().Starved() },
 		Log:     int(g.ID().N), FoundingLogs: g.Host().Roster().Founding(logKind), FoundingShards: g.Host().Roster().Founding(shardKind),
 	})

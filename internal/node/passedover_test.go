@@ -7,7 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/count/collapse"
-	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/ingest/baseline"
 	"github.com/leasemap/leasemap/internal/node"
 )
 
@@ -39,7 +39,7 @@ func (j *jobs) passOver() *node.Node {
 
 func TestTheJudgeLearnsWhileALeaseSourceIsPassedOver(t *testing.T) {
 	n := newJobs(t, 1).passOver()
-	n.Hints(character.Question{Caller: collapse.Any, Callee: collapse.Any, From: n.View().SettledBefore}, func(v character.Verdicts) {
+	n.Hints(baseline.Question{Caller: collapse.Any, Callee: collapse.Any, From: n.View().SettledBefore}, func(v baseline.Verdicts) {
 		if !v.Judging {
 			t.Error("the judge has nothing to go by")
 		}

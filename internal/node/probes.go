@@ -35,11 +35,11 @@ const (
 
 // probes is what a node knows of the probes' machines.
 type probes struct {
-	lane       platform.Lane
+	executor   platform.Executor
 	gathered   atomic.Pointer[gathered]
 	askRegions atomic.Pointer[RegionAsker]
 	past       pastProbes
-	// The rest is the lane's own. Count is how many were last gathered.
+	// The rest is the executor's own. Count is how many were last gathered.
 	count      int
 	straddlers straddlers
 	// room is the weight of descriptions that this node may add before it next gathers.
@@ -111,7 +111,7 @@ func (n *Node) Probed(query []byte, done func(api.ProbedAnswer, *api.Error)) {
 		return
 	}
 	d := flowlog.Description{Source: q.Source, WatchingSince: hop.Time(q.WatchingSince), Machine: slices.Clone(q.Machine), Missed: missed, Reason: q.Reason, Number: q.Number, CheckLag: q.CheckLag}
-	n.probes.lane.Do(func() { n.describeIfRoom(d, stored.Machine, finish) })
+	n.probes.executor.Do(func() { n.describeIfRoom(d, stored.Machine, finish) })
 }
 
 var errManyRanges = api.Errorf(api.CodeOverloaded, "the probes' machines have as many ranges as this node has memory for")
@@ -178,7 +178,7 @@ func (n *Node) storeDescriptions(log replica.GroupID) {
 	}
 	n.probes.unstored[log] = &descriptions{}
 	n.submit(log, flowlog.EncodeDescriptions(taken.list), func(_ []byte, refusal *api.Error) {
-		n.probes.lane.Do(func() {
+		n.probes.executor.Do(func() {
 			for _, done := range taken.done {
 				done(refusal)
 			}
@@ -190,11 +190,11 @@ func (n *Node) storeDescriptions(log replica.GroupID) {
 func (n *Node) gatherProbes() {
 	asked := n.env.Uptime()
 	n.listProbes(func(byLog []flowlog.ProbeListing) {
-		n.probes.lane.Do(func() {
+		n.probes.executor.Do(func() {
 			all, whole := flowlog.GatherProbes(byLog, n.probes.count+n.probes.count/16)
 			view := n.View()
 			if !whole || view == nil {
-				n.probes.lane.After(gatherRetry, n.gatherProbes)
+				n.probes.executor.After(gatherRetry, n.gatherProbes)
 				return
 			}
 			// Every node may fill what is left at once, so each takes only its share.
@@ -219,7 +219,7 @@ func (n *Node) gatherProbes() {
 				unprobed: sync.OnceValue(func() unprobedMachines { return n.findUnprobedMachines(table) }), freshSince: n.probes.gathered.Load().freshAt(asked),
 				strays: n.findStraddlers(table, every, clock, view.SettledBefore),
 			})
-			n.probes.lane.After(probed.Round(every), n.gatherProbes)
+			n.probes.executor.After(probed.Round(every), n.gatherProbes)
 		})
 	})
 }

@@ -14,7 +14,17 @@ func (n *Node) LeadsControl() bool {
 // CatchUp gives done a view that has all that was acknowledged before the call.
 func (n *Node) CatchUp(done func(*control.View, *api.Error)) { n.catchUp(done) }
 
-// ChangeRegion logs a valid change of the fleet's regions.
+// OrderRegion logs the change that an operator's order comes to, if its ticket allows. A refusal is logged in its place.
+func (n *Node) OrderRegion(order api.RegionChange, c control.RegionChange, refusal *api.Error, done func(*api.Error)) {
+	n.withIdempotencyKey(api.TicketRequest{Region: &order}, order.Ticket, done, func(t idempotencyKey) {
+		if t.Refusal == nil && refusal != nil {
+			t.Refusal, c.Peer = refusal, control.Peer{Name: c.Peer.Name}
+		}
+		n.submitAdminCommand(controlGroup, control.EncodeRegionOrder(c, &t.IdempotencyKey), control.DecodeSourceResult, done)
+	})
+}
+
+// ChangeRegion logs what a peer has said of itself.
 func (n *Node) ChangeRegion(c control.RegionChange, done func(*api.Error)) {
-	n.submitOrder(controlGroup, control.EncodeRegionChange(c), control.DecodeSourceResult, done)
+	n.submitAdminCommand(controlGroup, control.EncodeRegionChange(c), control.DecodeSourceResult, done)
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -26,10 +27,10 @@ func (n *Node) Settings() (api.SettingsAnswer, *api.Error) {
 		return api.SettingsAnswer{}, errStarting
 	}
 	a, defaults := api.SettingsAnswer{Node: n.cfg.Replica.Name}, control.DefaultSettings()
-	for _, s := range control.AllSettings() {
+	for _, s := range append(control.AllSettings(), view.Settings.SlowAfter.Settings()...) {
 		value, flag := *s.In(&view.Settings), *s.In(&n.cfg.Settings)
 		row := api.Setting{Name: s.Name, Value: s.Format(value), Default: s.Format(*s.In(&defaults)), Help: s.Help}
-		if flag != 0 && flag != value {
+		if flag != 0 && flag != value && !strings.HasPrefix(s.Name, control.SlowAfterPrefix) {
 			row.Flag = s.Format(flag)
 		}
 		a.Settings = append(a.Settings, row)
@@ -93,7 +94,7 @@ func (n *Node) judge(c api.SettingChange, done func(was int64, deletes string, r
 // ChangeSetting changes a setting, unless that would delete history without c.Yes.
 func (n *Node) ChangeSetting(c api.SettingChange, done func(api.SettingChanged, *api.Error)) {
 	refuse := func(refusal *api.Error) { done(api.SettingChanged{}, refusal) }
-	n.withTicket(api.TicketRequest{Setting: &c}, c.Ticket, refuse, func(t ticket) {
+	n.withIdempotencyKey(api.TicketRequest{Setting: &c}, c.Ticket, refuse, func(t idempotencyKey) {
 		if t.Deletes != "" && c.Yes {
 			n.submitSetting(c, t, done)
 			return
@@ -111,14 +112,14 @@ func (n *Node) ChangeSetting(c api.SettingChange, done func(api.SettingChanged, 
 	})
 }
 
-func (n *Node) submitSetting(c api.SettingChange, t ticket, done func(api.SettingChanged, *api.Error)) {
+func (n *Node) submitSetting(c api.SettingChange, t idempotencyKey, done func(api.SettingChanged, *api.Error)) {
 	setting, value, refusal := parseSetting(c)
 	if refusal != nil {
 		done(api.SettingChanged{}, refusal)
 		return
 	}
-	entry := control.EncodeSettingChange(control.SettingChange{Name: c.Name, From: t.Was, To: value}, &t.Ticket)
-	n.submitOrder(controlGroup, entry, control.DecodeSourceResult, func(refusal *api.Error) {
+	entry := control.EncodeSettingChange(control.SettingChange{Name: c.Name, From: t.Was, To: value}, &t.IdempotencyKey)
+	n.submitAdminCommand(controlGroup, entry, control.DecodeSourceResult, func(refusal *api.Error) {
 		if refusal != nil {
 			done(api.SettingChanged{}, refusal)
 			return

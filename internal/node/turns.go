@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
 // Control applies about 200,000 lease records a second, in log order. If forty sources that return together each
@@ -55,10 +56,37 @@ func (t *turns) next() {
 	job()
 }
 
+// A node looks this often, and for this long, for the result of an entry that control applies in turns.
+const resultPoll, longestEntry = 20 * time.Millisecond, time.Minute
+
+// onceApplied passes an entry's result on, and waits for it if control has only begun that entry.
+func (n *Node) onceApplied(done func([]byte, *api.Error)) func([]byte, *api.Error) {
+	return func(result []byte, refusal *api.Error) {
+		at, pending := control.Pending(result)
+		if !pending {
+			done(result, refusal)
+			return
+		}
+		deadline := n.env.Uptime() + longestEntry
+		var look func()
+		look = func() {
+			switch view := n.View(); {
+			case view != nil && view.Result(at) != nil:
+				done(view.Result(at), nil)
+			case n.env.Uptime() > deadline:
+				done(nil, api.Errorf(api.CodeUnavailable, "send the same request again: it is still being carried out"))
+			default:
+				n.timers.After(resultPoll, look)
+			}
+		}
+		look()
+	}
+}
+
 // submitInTurn submits a lease request's entry. One that is large, or opens a listing, waits for this node's
 // earlier such requests. Those of sources that are catching up go last.
 func (n *Node) submitInTurn(req *api.LeaseRequest, entry []byte, done func([]byte, *api.Error)) {
-	if req.Records() < bulkRecords && !req.Open {
+	if done = n.onceApplied(done); req.Records() < bulkRecords && !req.Open {
 		n.submit(controlGroup, entry, done)
 		return
 	}

@@ -77,7 +77,7 @@ func (n *Node) BeforeProbes() map[string]progress.Span {
 type pastProbes struct {
 	probed.History
 	news atomic.Pointer[control.UnprobedSearch]
-	// searchedAt belongs to the probes' lane.
+	// searchedAt belongs to the probes' executor.
 	searchedAt hop.Time
 }
 

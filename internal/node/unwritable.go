@@ -22,14 +22,14 @@ const (
 // Invariant: from a failure to create any file, it is tried until a trial passes. A sound disk is never tried.
 type watchedDisk struct {
 	platform.FS
-	lane    platform.Lane
-	suspect atomic.Bool
-	fault   atomic.Value // The string that unwritable returns.
-	reads   waitingReads
+	executor platform.Executor
+	suspect  atomic.Bool
+	fault    atomic.Value // The string that unwritable returns.
+	reads    waitingReads
 }
 
-func newWatchedDisk(fsys platform.FS, lane platform.Lane) *watchedDisk {
-	return &watchedDisk{FS: fsys, lane: lane, reads: waitingReads{began: map[time.Duration]int{}}}
+func newWatchedDisk(fsys platform.FS, executor platform.Executor) *watchedDisk {
+	return &watchedDisk{FS: fsys, executor: executor, reads: waitingReads{began: map[time.Duration]int{}}}
 }
 
 // A watchedEnv is a machine whose disk is watched.
@@ -43,7 +43,7 @@ func (e watchedEnv) FS() platform.FS { return e.disk }
 func (d *watchedDisk) Create(name string) (platform.File, error) {
 	f, err := d.FS.Create(name)
 	if err != nil && !d.suspect.Swap(true) {
-		d.lane.Do(d.try)
+		d.executor.Do(d.try)
 	}
 	return d.watch(f, err)
 }
@@ -63,7 +63,7 @@ func (d *watchedDisk) try() {
 		}
 		if err != nil {
 			d.fault.Store(err.Error())
-			d.lane.After(trialEvery, d.try)
+			d.executor.After(trialEvery, d.try)
 			return
 		}
 		f.Close()

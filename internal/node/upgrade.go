@@ -12,14 +12,14 @@ func (n *Node) Version() compat.Version { return n.Host().Version() }
 
 // Finalize raises the cluster's version.
 func (n *Node) Finalize(u api.Upgrade, done func(*api.Error)) {
-	n.withTicket(api.TicketRequest{Upgrade: &u}, u.Ticket, done, func(t ticket) {
+	n.withIdempotencyKey(api.TicketRequest{Upgrade: &u}, u.Ticket, done, func(t idempotencyKey) {
 		to := compat.Version(u.ClusterVersion)
 		n.Host().CheckBuilds(max(to, n.Version()), func(err error) {
 			if err != nil && to > n.Version() {
 				t.Refusal = api.Errorf(api.CodeConflict, "%v", err)
 			}
-			command := roster.Command{Rules: roster.CurrentRules, Ticket: &t.Ticket, Finalize: to}
-			n.submitOrder(roster.Group, codec.Append(nil, command), decodeRefusal, done)
+			command := roster.Command{Rules: roster.CurrentRules, Ticket: &t.IdempotencyKey, Finalize: to}
+			n.submitAdminCommand(roster.Group, codec.Append(nil, command), decodeRefusal, done)
 		})
 	})
 }

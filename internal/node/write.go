@@ -123,6 +123,7 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 	if hop.Time(b.CompleteBefore) < view.ExpiredBefore() {
 		b.CompleteBefore = min(b.CompleteBefore, 1) // It holds every window, and so a greater one is no advance.
 	}
+	b.ClockSlow = b.ClockSlow || progress.Contradicts(hop.Time(b.Clock), hop.Time(b.Latest), clock, view.Settings.ClockTolerance)
 	if !b.ClockSlow && n.heldUp(hop.Time(b.Clock), clock, view.Settings.ClockTolerance) {
 		b.Clock = flowlog.HeldUpClock
 	} else {
@@ -145,7 +146,7 @@ func (n *Node) noteSlowClock(b *wire.Batch, view *control.View) {
 		missed.From = clock.Add(-min(max(0, time.Duration(b.Clock-b.Earliest)), view.Settings.Slack))
 	}
 	d := flowlog.Description{Source: string(b.Source), Refused: true, Missed: missed, Reason: "its clock is over an hour slow, so its requests are refused"}
-	n.probes.lane.Do(func() { n.describe(d, func(*api.Error) {}) }) // The sender's next request says it again.
+	n.probes.executor.Do(func() { n.describe(d, func(*api.Error) {}) }) // The sender's next request says it again.
 }
 
 func show(t hop.Time) string { return t.UTC().Format(time.RFC3339) }

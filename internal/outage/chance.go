@@ -38,13 +38,16 @@ type cell struct {
 	Before Count
 	// Elsewhere has the path's good calls since its cell before, that were to other ports than its outage's. They are only counted.
 	Elsewhere int64
+	Ports     []failures
 	Relay     *relayed
 }
 
 // relayed has the calls that went into a middlebox in a window.
 type relayed struct {
 	Behind []Entry
-	// Silent means that none was attempted. The cell then counts them all as bad, and no answer does.
+	// Erred has the paths behind it with more logged errors than usual, if some of the relay's calls went wrong.
+	Erred []Path `cbor:",omitempty"`
+	// Silent means that none was attempted. The cell then counts them all as bad, or has one good call for a pooled caller, and no answer does.
 	Silent bool
 }
 
@@ -79,6 +82,9 @@ func usualShare(c Count) float64 {
 	bad := float64(c.Bad)
 	return min(max((bad+math.Sqrt(2*conclusive*bad)+conclusive)/float64(max(c.Calls, 1)), minUsual), maxUsual)
 }
+
+// likelyShare returns the usual share that some calls make likeliest.
+func likelyShare(c Count) float64 { return min((float64(c.Bad)+0.5)/float64(c.Calls+1), maxUsual) }
 
 // favours returns the evidence that calls have the share p rather than q.
 func favours(c Count, p, q float64) float64 {
@@ -158,15 +164,15 @@ func calm(cells []cell, usual float64) (first int, evidence float64) {
 	if first, evidence = calmest(cells, usual, func(i int) float64 { return levelBefore(cells, i, usual) }); evidence == 0 {
 		return first, 0
 	}
-	latest := levelBefore(cells, first, usual)
+	latest := min(levelBefore(cells, first, usual), level(sum(cells[:first]), usual)) // A lull is likeliest to follow a chance peak.
 	return calmest(cells, usual, func(int) float64 { return latest })
 }
 
 // recovery returns the first cell after an outage, if the cells up to window now show that it has ended.
-func recovery(cells []cell, usual float64, now hop.Window) (first int, ok bool) {
+func recovery(cells []cell, usual, enough float64, now hop.Window) (first int, ok bool) {
 	if len(cells) == 0 || cells[len(cells)-1].At != now {
 		return 0, false
 	}
 	first, evidence := calm(cells, usual)
-	return first, evidence >= strong && now-cells[first].At >= calmFor-1
+	return first, evidence >= enough && now-cells[first].At >= calmFor-1
 }

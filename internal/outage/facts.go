@@ -1,6 +1,10 @@
 package outage
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
 
 // noteFacts records what a window adds to an outage that goes on.
 func (j *judging) noteFacts(o *open) {
@@ -15,11 +19,16 @@ func (j *judging) noteFacts(o *open) {
 	if o.Kind == Unrelayed {
 		j.reviewExcuse(o, members[0])
 	}
+	if o.Kind == Errors {
+		j.noteDeclined(o, members)
+	}
+	if o.Kind == Errors || o.Kind == Slow {
+		j.noteSpans(o)
+	}
 	last := o.Cells[len(o.Cells)-1]
 	if last.At == j.w.At && last.Bad > 0 || o.Last == 0 {
 		o.Last, o.After = j.w.At, j.Total
 		j.notePorts(o, members)
-		o.noteWorse()
 		o.Isolated = j.w.At > o.Since && !j.w.Reaches && (j.w.Sends || o.Isolated)
 	}
 	switch {
@@ -28,50 +37,87 @@ func (j *judging) noteFacts(o *open) {
 	case o.UnwatchedSince == 0:
 		o.UnwatchedSince = j.w.At
 	}
-	// What was last seen stands while calls are missing, so losing sight of an outage never makes it milder.
-	if last.At == j.w.At || j.Total != j.before && !j.unwatched(o) {
-		j.measure(o, members)
-	}
-	o.Sure = o.Sure || j.w.Finality != Open || j.kind > Refused || o.Dark || 2*recentBad(members) >= o.Recent
-}
-
-// isDark reports whether no call of this window got through to the ports at which an outage fails. Good calls then say
-// nothing of it, unless the service has so many ports that they may each be used only once.
-func (j *judging) isDark(o *open) bool {
-	return len(o.Ports) > 0 && len(j.openPorts) <= maxPorts && !slices.ContainsFunc(o.Ports, func(port uint16) bool { return slices.Contains(j.w.OpenPorts, port) })
-}
-
-// notePorts follows a window with bad calls. It takes no port from strays.
-func (j *judging) notePorts(o *open, members []*path) {
-	last := o.Cells[len(o.Cells)-1]
-	if o.Kind == FailedFlows && (len(o.Ports) == 0 || excess(last.Count, o.Usual) >= strong) {
-		bad := map[uint16]int64{}
-		for _, p := range members {
-			c, _ := p.now(last.At)
-			for _, port := range p.Ports {
-				if bad[port] += c.Bad; c.Bad > 0 && bad[port]*strayPart >= last.Bad && len(o.Ports) < maxPorts {
-					o.Ports = inserted(o.Ports, port)
-				}
-			}
+	o.Held = o.Grave && o.Recovering && j.w.Finality == Open
+	if !o.Held && (last.At == j.w.At || j.Total != j.before && (!o.Released || j.w.Finality != Open)) {
+		// What was last seen stands while calls are missing, so losing sight of an outage never makes it milder.
+		if j.advanceStretch(o); !j.unwatched(o) {
+			j.measure(o, members)
 		}
 	}
-	o.Dark = j.isDark(o)
+	o.Sure = o.Sure || j.w.Finality != Open || o.Last >= o.Found+overdue || j.kind > Refused || o.Dark || 2*recentBad(members) >= o.Recent
+	if !o.Recovering {
+		o.Grave = !o.Fresh && o.undiluted(Count{o.Recent, recentBad(members)}).pagingShare(o.Grave) >= criticalShare
+	}
 }
 
-// noteWorse dates a rise from a mild outage to one of over worseShare.
-func (o *open) noteWorse() {
-	const worseShare = 0.2
-	n := len(o.Cells) - together
-	if n < together {
+// noteSpans follows the windows in which an outage has bad calls.
+func (j *judging) noteSpans(o *open) {
+	var all, spans Count
+	for i := range j.signal.Rows {
+		r := &j.signal.Rows[i]
+		c := Count{Calls: r.Calls}
+		if p := find(j.Paths, r.Path); p != nil && p.Outage == o.ID {
+			c.Bad = r.Bad
+		}
+		if all = all.plus(c); r.Sampled {
+			spans = spans.plus(c)
+		}
+	}
+	if all.Bad == 0 {
 		return
 	}
-	before := max(sum(o.Cells[:n]).share(), o.Usual)
-	if before >= worseShare || o.Worse > o.Cells[0].At {
+	if o.Spans.Calls > stretchCalls {
+		o.Requests, o.Spans = o.Requests.halved(), o.Spans.halved()
+	}
+	o.Requests, o.Spans, o.Undiluted = o.Requests.plus(all), o.Spans.plus(spans), 0
+	if share := o.Spans.pagingShare(false); share > o.Requests.share() && favours(o.Spans, o.Spans.share(), o.Requests.share()) >= strong {
+		o.Undiluted = float32(share / o.Requests.share())
+	}
+}
+
+// undiluted returns some of an outage's calls without the good lines that make it seem milder than its spans do.
+func (o *Outage) undiluted(c Count) Count {
+	return Count{max(c.Bad, int64(float64(c.Calls)/float64(max(o.Undiluted, 1)))), c.Bad}
+}
+
+// noteDeclined excuses the errors of a middlebox that serves other callers, and has turned away only a surplus of lesser ones' calls, as a rate limit does.
+func (j *judging) noteDeclined(o *open, members []*path) {
+	o.Declined, o.Excuse = !slices.ContainsFunc(members, func(p *path) bool { return p.Declined <= 0 }), NoExcuse
+	if !o.Declined {
 		return
 	}
-	if first, evidence := onset(o.Cells[n:], before); evidence >= conclusive && sum(o.Cells[n+first:]).share() >= worseShare {
-		o.Worse = o.Cells[n+first].At
+	var others float64
+	for _, p := range j.members(0) {
+		if p.Through.Last >= o.Since {
+			others += servedRate(append(p.Past.cells(), p.Cells...), j.w.At+1)
+		}
 	}
+	if !slices.ContainsFunc(members, func(p *path) bool { return !p.hasOnlySurplus(j.w.At, others) }) {
+		o.Excuse = TurnedAway
+	}
+}
+
+// servedRate returns the good calls in a window, from the first of some cells up to until.
+func servedRate(cells []cell, until hop.Window) float64 {
+	if c := sum(cells); len(cells) > 0 {
+		return float64(c.Calls-c.Bad) / float64(max(until-cells[0].At, 1))
+	}
+	return 0
+}
+
+// hasOnlySurplus reports whether a member was served at under a rate, and gets no less than it did. The newest window may lack some lines.
+func (p *path) hasOnlySurplus(now hop.Window, rate float64) bool {
+	since, before, during := p.Cleared+1, p.Past.cells(), p.Cells[:len(p.Cells)-len(from(p.Cells, now))]
+	if p.Hurt != nil {
+		since = p.Hurt.Since
+	}
+	if before = before[:len(before)-len(from(before, since))]; len(before) == 0 {
+		return p.Usual.Calls == 0 && servedRate(p.Cells, now+1) < rate
+	}
+	had, has := sum(before), sum(during)
+	served := Count{had.Calls - had.Bad + has.Calls - has.Bad, has.Calls - has.Bad}
+	even := float64(len(during)) / float64(len(before)+len(during))
+	return servedRate(before, since) < rate && (served.share() >= even || favours(served, max(served.share(), minUsual), even) < strong)
 }
 
 func recentBad(members []*path) (bad int64) {
@@ -81,8 +127,8 @@ func recentBad(members []*path) (bad int64) {
 	return bad
 }
 
-// measure counts an outage's latest stretch.
-func (j *judging) measure(o *open, members []*path) {
+// advanceStretch does not depend on which sources are missing, since the stretch gives an outage its ports, and so its end.
+func (j *judging) advanceStretch(o *open) {
 	if o.Stretch[len(o.Stretch)-1].At != j.w.At {
 		o.Stretch = with(o.Stretch, cell{At: j.w.At, Before: j.before})
 	}
@@ -93,6 +139,10 @@ func (j *judging) measure(o *open, members []*path) {
 		}
 		o.Stretch = o.Stretch[1:]
 	}
+}
+
+// measure counts an outage's latest stretch.
+func (j *judging) measure(o *open, members []*path) {
 	calls, bad, recent := j.Total.minus(o.Stretch[0].Before).Calls, int64(0), make([]Count, len(members))
 	for i, p := range members {
 		cells := from(p.Cells, o.Stretch[0].At)

@@ -19,7 +19,7 @@ const allPaths, quietPaths, pools = 0, 1, 2
 // pooled reports whether a path is in a pool.
 func (p *path) pooled(pool int) bool { return p.Outage == 0 && (pool == allPaths || !p.Busy) }
 
-func (l *lane) pooled(pool int) []*path {
+func (l *detector) pooled(pool int) []*path {
 	return slices.DeleteFunc(l.members(0), func(p *path) bool { return !p.pooled(pool) })
 }
 
@@ -56,7 +56,7 @@ func (j *judging) findOnSum(which int) {
 		return
 	}
 	cells = cells[first:]
-	o := j.openSince(cells[0].At - together)
+	o := j.openSince(cells[0].At, cells)
 	if o == nil {
 		o = j.begin(j.kind, cells, usual)
 	}
@@ -82,7 +82,7 @@ func (j *judging) findOnPaths() {
 		if first > 0 && favours(sum(p.Cells[:first]), p.usual(), level(sum(p.Cells[first:]), p.usual())) >= slight {
 			lastWell = p.Cells[first-1].At
 		}
-		o := j.openSince(lastWell - together)
+		o := j.openSince(lastWell, p.Cells[first:])
 		if o == nil && evidence < conclusive {
 			continue
 		}
@@ -97,10 +97,12 @@ func (j *judging) findOnPaths() {
 	}
 }
 
-// openSince returns the newest outage of the lane's own kind, if that began at w or later.
-func (j *judging) openSince(w hop.Window) *open {
+// openSince returns the newest outage of the detector's own kind that began with the trouble of some cells, which began at w or later.
+// A slow rise shows later in quieter paths, so two that are mild may begin further apart.
+func (j *judging) openSince(w hop.Window, cells []cell) *open {
 	for i := range slices.Backward(j.Open) {
-		if o := &j.Open[i]; o.Kind == j.kind && o.Since >= w {
+		o := &j.Open[i]
+		if mild := max(sum(cells).share(), sum(o.Cells).share()) < worseShare; o.Kind == j.kind && (o.Since >= w-together || mild && o.Since >= w-standsAfter) {
 			return o
 		}
 	}
@@ -110,7 +112,7 @@ func (j *judging) openSince(w hop.Window) *open {
 // begin opens an outage with the calls that showed it. The result is valid until the next one opens.
 func (j *judging) begin(kind Kind, cells []cell, usual float64) *open {
 	j.LastID++
-	o := open{Outage: Outage{Kind: kind, Since: cells[0].At, Found: j.w.At, Fresh: true}, ID: j.LastID, Before: cells[0].Before, Usual: usual, Cells: cells}
+	o := open{Outage: Outage{Kind: kind, Since: cells[0].At, Found: j.w.At, Fresh: true}, ID: j.LastID, Before: cells[0].Before, Shown: cells[0].At, Usual: usual, Cells: cells}
 	o.Stretch = []cell{{At: o.Since, Before: o.Before}}
 	j.Open = append(j.Open, o)
 	return &j.Open[len(j.Open)-1]

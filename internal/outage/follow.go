@@ -10,33 +10,44 @@ import (
 // It has no more than shortStretch windows if those have fewestCalls.
 const stretchCalls, shortStretch, fewestCalls = 2000, 30, 100
 
+// Windows that are still open after overdue more wait for a lease source that has stopped, and so hold back no page for calls that still fail.
+const overdue = 18
+
 // An open is an outage that goes on. Its Victims are only those that have left it.
 type open struct {
 	Outage
 	ID int
 	// Wide means that nothing shows any caller to be spared. Every path that was free is then a member. Otherwise only hurt ones are.
 	Wide bool
-	// Before is the lane's total before Since.
+	// Before is the detector's total before Since.
 	Before Count
 	// Cells has the latest of its members' calls, and Usual their share from before it began.
 	Cells []cell
 	Usual float64
 	// Level is the share of bad calls among the members that are hurt, or 0.
 	Level float64
+	// Shown is where its latest calls put its start as it was found. Rise is how all its calls have since shown it to have begun.
+	Shown hop.Window
+	Rise  rise
+	// Split means that it took over from another. Floor is that one's share, if it was lower.
+	Split bool
+	Floor float64
 	// Ports has, in order, those at which it fails, if they are known.
 	Ports []uint16
-	// Sure means that a settled window has shown it, or that most calls fail, which no redeploy brings about.
+	// Sure means that a settled or overdue window has shown it, or that most calls fail, which no redeploy brings about.
 	Sure bool
-	// Last is the latest window with a bad call, and After the lane's total at its end.
+	// Requests has the service's latest, with its members' bad ones, and Spans those of them that are sampled.
+	Requests, Spans Count `cbor:",omitzero"`
+	// Last is the latest window with a bad call, and After the detector's total at its end.
 	Last  hop.Window
 	After Count
 	// Idle counts the watched windows since its members' last call.
 	Idle int
-	// Stretch has the latest watched windows with calls. Only their times and Before are set.
+	// Stretch has the latest windows in which the service had calls. Only their times and Before are set.
 	Stretch []cell
 }
 
-func (l *lane) outage(id int) *open {
+func (l *detector) outage(id int) *open {
 	return &l.Open[slices.IndexFunc(l.Open, func(o open) bool { return o.ID == id })]
 }
 
@@ -53,6 +64,11 @@ func (j *judging) follow(o *open) {
 	if len(cells) > 0 && j.isDark(o) {
 		cells[0].Calls = cells[0].Bad
 	}
+	if served := j.notePooled(o); served > 0 && len(cells) > 0 {
+		cells[0].Calls += served
+	} else if served > 0 {
+		cells = []cell{{At: j.w.At, Count: Count{Calls: served}, Before: j.before}}
+	}
 	if len(cells) > 0 && cells[0].Calls > 0 {
 		o.Cells, o.Idle = with(o.Cells[max(0, len(o.Cells)-maxCells):], cells[0]), 0
 	} else if !j.unwatched(o) {
@@ -63,6 +79,9 @@ func (j *judging) follow(o *open) {
 	}
 	if first, ok := j.recovery(o); ok {
 		j.recover(o, first)
+		return
+	}
+	if j.split(o) {
 		return
 	}
 	var last cell
@@ -83,6 +102,28 @@ func (j *judging) follow(o *open) {
 	}
 }
 
+// notePooled counts the members that have connected again, and that are served by that connection in a window with no new one.
+// Each gets a good call, which is evidence and is in no count.
+func (j *judging) notePooled(o *open) (served int64) {
+	if o.Kind != FailedFlows && o.Kind != Refused {
+		return 0
+	}
+	for rows := range byPath(j.w.Errors.Rows) {
+		p, requests := find(j.Paths, rows[0].Path), Count{}
+		if p == nil || p.Outage != o.ID || p.Relay || len(p.Cells) == 0 || p.Last == j.w.At {
+			continue
+		}
+		for i := range rows {
+			requests = requests.plus(rows[i].Count)
+		}
+		if last := p.Cells[len(p.Cells)-1]; last.Bad < last.Calls && requests.Bad < requests.Calls && isUsual(requests, maxUsual) {
+			p.Last, p.Cells = j.w.At, with(p.Cells, cell{At: j.w.At, Count: Count{Calls: 1}, Before: j.before, Relay: &relayed{Silent: true}})
+			served++
+		}
+	}
+	return served
+}
+
 // unwatched reports whether an outage's members have no calls in this window, and may have made some.
 func (j *judging) unwatched(o *open) bool {
 	last := o.Cells[len(o.Cells)-1].At
@@ -94,7 +135,7 @@ func (j *judging) recovery(o *open) (first int, ok bool) {
 	if last := len(o.Cells) - 1; o.Kind == Unrelayed {
 		return last, o.Cells[last].Bad < o.Cells[last].Calls
 	}
-	return recovery(o.Cells, o.Usual, j.w.At)
+	return recovery(o.Cells, o.Usual, strong, j.w.At)
 }
 
 // ownRecovery is the same for a victim.
@@ -103,9 +144,9 @@ func (j *judging) ownRecovery(p *path) (first int, ok bool) {
 	case p.Hurt == nil:
 		return 0, false
 	case j.kind == ClosedPort:
-		return len(p.Cells), !slices.ContainsFunc(p.Ports, func(port uint16) bool { return !slices.Contains(j.openPorts, port) })
+		return len(p.Cells), !slices.ContainsFunc(p.ports(), func(port uint16) bool { return !isIn(j.openPorts, port) })
 	}
-	first, ok = recovery(p.Cells, p.usual(), j.w.At)
+	first, ok = recovery(p.Cells, p.usual(), suspicious, j.w.At) // Each victim is another try.
 	// A few bad calls are no strays in a window in which the outage showed again.
 	return first, ok && !slices.ContainsFunc(from(p.Cells[first:], j.w.At-together), func(c cell) bool {
 		all := from(j.outage(p.Outage).Cells, c.At)
@@ -142,8 +183,9 @@ func (j *judging) leave(o *open, p *path, n int, until hop.Window) {
 		o.Victims = slices.Concat(o.Victims, victims)
 	}
 	p.Outage, p.Hurt, p.Recent, p.Logged = 0, nil, Count{}, Count{}
-	p.Elsewhere = 0
+	p.Elsewhere, p.Ports, p.RecentPorts = 0, nil, nil
 	p.clear(len(p.Cells), false)
+	p.Past, p.PastBehind = past{From: j.w.At}, nil
 }
 
 // end closes an outage at the start of a cell.
@@ -159,8 +201,9 @@ func (j *judging) end(o *open, how Ending, after cell) {
 		}
 	}
 	o.Ending, o.Until, o.UnwatchedSince, o.Recent, o.Recovering = how, after.At, 0, 0, false
-	o.Closed = j.w.At + 1
+	o.Closed, o.Held = j.w.At+1, o.Grave && how == Recovered && j.w.Finality == Open
 	done := j.report(o)
+	done.Grave = false
 	done.Count = after.Before.minus(o.Before)
 	j.ended = append(j.ended, done)
 }

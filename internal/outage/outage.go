@@ -24,23 +24,28 @@ const (
 type Ending uint8
 
 // Only good calls show that a service has Recovered. An outage whose calls or sources went away is NotSeenToRecover.
+// One that has Shifted goes on as another, which is far worse, or as mild as that before it.
 const (
 	Ongoing Ending = iota
 	Recovered
 	NotSeenToRecover
+	Shifted
 )
 
-// An Excuse is a recorded fact that would explain a relay's silence without an outage.
+// An Excuse is a recorded fact that would explain a relay's silence, or some errors, with nothing wrong.
 type Excuse uint8
 
 // Its callers left as the relay stopped, the middlebox's probe stopped, the relay had not been seen to keep up in every window,
-// or it is a proxy's that has since reached another service.
+// or it is a proxy's that has since reached another service. A surplus of lesser callers' calls is TurnedAway by a middlebox that serves others, as by a rate limit.
+// LateRelays came after their windows were final, so only a question can find them.
 const (
 	NoExcuse Excuse = iota
 	CallerLeft
 	ProbeStopped
 	SkipsWindows
 	Rerouted
+	TurnedAway
+	LateRelays
 )
 
 // An Outage is an interval in which calls to one service went wrong more than their usual rate and chance would give.
@@ -58,6 +63,8 @@ type Outage struct {
 	Count
 	// Recent is how many calls the service had in the outage's latest watched stretch.
 	Recent int64
+	// Undiluted is how many times its share of the service's spans is that of all the requests, if that is more. A span may stand for any number of calls.
+	Undiluted float32 `cbor:",omitempty"`
 	// Released means that some of the calls went to addresses that the service last held, and
 	// Unready that it had no ready workload at some time.
 	Released, Unready bool
@@ -70,8 +77,16 @@ type Outage struct {
 	// Fresh means that no window has ended since the first that showed it, or that late leases may well withdraw it, and Recovering that
 	// it goes on only because its good calls have yet to last long enough.
 	Fresh, Recovering bool
-	// Excuse is set only if the kind is Unrelayed.
+	// Grave means that it goes on, has had the share that pages while it was not fresh, and has not since been shown to have less.
+	Grave bool `cbor:",omitempty"`
+	// Held means that it was grave, and that no settled window has shown it to end. Good calls in open ones may be those of an address's next tenant.
+	Held bool
+	// Declined means that its errors are those of a middlebox that tried no backend.
+	Declined bool
+	// Excuse is set only if the kind is Unrelayed or Errors.
 	Excuse Excuse
+	// Cause is set by a Trace.
+	Cause `cbor:"Cause,omitzero"`
 	// Victims are in the order of their paths, and then of their times.
 	Victims []Victim
 }
@@ -97,9 +112,9 @@ type Victim struct {
 	Count
 	// Recent has those of the outage's latest stretch. For a relay it includes the calls that it did not attempt.
 	Recent Count
-	// Ports has, in order, up to maxPorts of those at which it has had bad calls.
+	// Ports has, in order, up to maxPorts of those at which it has had bad calls: the latest while it goes on, and no strays' beside others.
 	Ports []uint16
-	// RejectedAt is the latest front or proxy at which its calls have failed, if any has.
+	// RejectedAt is the latest virtual IP or proxy at which its calls have failed, if any has.
 	RejectedAt string
 	// Behind means that only its middlebox's relays were seen to go wrong, so it has no bad calls of its own.
 	Behind bool
@@ -108,6 +123,10 @@ type Victim struct {
 	// Released means that some of its own calls went to addresses that the service last held.
 	Released bool
 	// Served means that it is a relay whose middlebox's log shows no more errors than usual. Its failures are then
-	// health checks, or attempts that were made again, and nobody is behind it.
+	// health checks, or attempts that were made again, and only the callers with more logged errors than usual are behind it.
 	Served bool
+	// Bar is the duration that its slow requests were over, if the outage is of that kind.
+	Bar hop.Bar `cbor:",omitempty"`
+	// Upstream is that of the calls that failed at RejectedAt. Each of its services has those same calls.
+	Upstream uint32 `cbor:",omitempty"`
 }

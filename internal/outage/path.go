@@ -1,8 +1,10 @@
 package outage
 
 import (
+	"cmp"
 	"iter"
 	"slices"
+	"sort"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -11,10 +13,6 @@ const (
 	hour, day = 360, 24 * 360 // In windows.
 	// maxCells bounds how far back a start or an end is sought. Only windows with calls count, so it is 20 minutes at least.
 	maxCells = 120
-	// maxPorts bounds a victim's ports, as of a scan.
-	maxPorts = 16
-	// A port with under one in strayPart of a window's failures has only strays.
-	strayPart = 10
 	// A path's usual share is that of about its last usualFrom calls, or of its last hour if that has more.
 	usualFrom = 20_000
 )
@@ -29,8 +27,18 @@ type path struct {
 	Cells []cell
 	// Last is its latest window with calls.
 	Cleared, Last hop.Window
-	Ports         []uint16
-	RejectedAt    string
+	// Past has its calls up to Cleared, since it was last in an outage, and PastBehind those that were behind them.
+	Past       past
+	PastBehind []pastEntry
+	// Untried has the calls that were behind it in windows with no attempt, which have no cell.
+	Untried []pastEntry
+	Through rhythm
+	// Ports has those at which a member has failed beyond chance, and RecentPorts those of the latest stretch that had any.
+	Ports, RecentPorts []uint16
+	RejectedAt         string
+	Upstream           uint32
+	// Declined is above zero if most of its latest bad calls were declined.
+	Declined int64
 	// Elsewhere has its good calls to other ports than its outage's, since its last cell.
 	Elsewhere int64
 	Rerouted  int
@@ -50,6 +58,14 @@ type path struct {
 
 func (p *path) usual() float64 { return usualShare(p.Usual) }
 
+// find returns one of some sorted paths, or nil.
+func find(paths []path, wanted Path) *path {
+	if i, found := sort.Find(len(paths), func(i int) int { return wanted.Compare(paths[i].Path) }); found {
+		return &paths[i]
+	}
+	return nil
+}
+
 // now returns the path's calls in a window, which must be the latest.
 func (p *path) now(w hop.Window) (c cell, ok bool) {
 	if n := len(p.Cells); n > 0 && p.Cells[n-1].At == w {
@@ -60,23 +76,33 @@ func (p *path) now(w hop.Window) (c cell, ok bool) {
 
 // countRows gives each path its cell of this window.
 func (j *judging) countRows() {
+	var unknown strangers
 	old := j.Paths
-	j.Paths = make([]path, 0, len(old))
+	j.Paths, j.spare = slices.Grow(j.spare[:0], roomFor(len(old))), nil
 	for rows := range byPath(j.signal.Rows) {
 		for len(old) > 0 && old[0].Compare(rows[0].Path) < 0 {
 			j.Paths, old = append(j.Paths, old[0]), old[1:]
 		}
-		if len(old) > 0 && old[0].Path == rows[0].Path {
+		switch {
+		case len(old) > 0 && old[0].Path == rows[0].Path:
 			j.Paths, old = append(j.Paths, old[0]), old[1:]
-			j.count(&j.Paths[len(j.Paths)-1], rows, true)
-		} else if j.w.Finality != Open {
-			if p := (path{Path: rows[0].Path}); j.count(&p, rows, false) {
+			j.count(&j.Paths[len(j.Paths)-1], rows, &j.Paths[len(j.Paths)-1])
+		case j.w.Finality != Open:
+			if p := (path{Path: rows[0].Path}); j.count(&p, rows, nil) {
 				j.Paths = append(j.Paths, p)
 			}
+		default:
+			unknown.add(j.own(rows, nil))
 		}
+	}
+	if j.Strangers = unknown.raise(j.Strangers); j.Strangers >= conclusive {
+		j.Withheld = cmp.Or(j.Withheld, j.w.At)
 	}
 	j.Paths = append(j.Paths, old...)
 }
+
+// roomFor returns how many paths a detector that has so many is likely to need room for.
+func roomFor(paths int) int { return paths + min(paths, paths/16+2) }
 
 // byPath yields the rows of each path together.
 func byPath(rows []Row) iter.Seq[[]Row] {
@@ -92,17 +118,17 @@ func byPath(rows []Row) iter.Seq[[]Row] {
 	}
 }
 
-// part returns the calls of a row that are this lane's. Known means that its caller has called the service before.
-func (j *judging) part(r *Row, known bool) Count {
-	closed := Count{}
+// part returns the calls of one of a path's rows that are this detector's. The path is nil unless its caller has called the service before.
+func (j *judging) part(rows []Row, i int, known *path) Count {
+	r, closed := &rows[i], Count{}
 	if j.kind <= ClosedPort && r.Port != 0 && !isIn(j.openPorts, r.Port) {
 		closed = Count{r.Bad, r.Bad}
 	}
 	switch {
 	case j.w.Finality == Open && (j.w.Churning || r.Released):
 		return Count{}
-	case r.Released && (!known || !j.w.NoAddress || j.kind == ClosedPort):
-		return Count{}
+	case r.Released && (known == nil || j.kind == ClosedPort || !j.w.NoAddress && known.Through.silence(rows, j.w) < slight):
+		return Count{} // Every redeploy has some, and they hurt only a caller that no longer gets through.
 	case j.kind == ClosedPort:
 		return closed
 	case r.Released: // Whoever answers there now is not this service.
@@ -111,24 +137,30 @@ func (j *judging) part(r *Row, known bool) Count {
 	return r.minus(closed)
 }
 
-// count adds a path's rows, and reports whether they had anything for this lane.
-func (j *judging) count(p *path, rows []Row, known bool) bool {
+// own sums those parts.
+func (j *judging) own(rows []Row, known *path) (c Count) {
+	for i := range rows {
+		c = c.plus(j.part(rows, i, known))
+	}
+	return c
+}
+
+// count adds a path's rows, and reports whether they had anything for this detector.
+func (j *judging) count(p *path, rows []Row, known *path) bool {
 	c := cell{At: j.w.At, Before: j.before}
 	var relayRow *Row
 	var rejectedAt string
-	var bad int64
-	for i := 0; j.kind == FailedFlows && i < len(rows); i++ {
-		bad += j.part(&rows[i], known).Bad
-	}
+	var declined int64
 	for i := range rows {
-		r := &rows[i]
-		part := j.part(r, known)
-		c.Count = c.plus(part)
-		if part.Bad > 0 && part.Bad*strayPart >= bad && r.Port != 0 && len(p.Ports) < maxPorts {
-			p.Ports = inserted(p.Ports, r.Port)
+		r, part := &rows[i], j.part(rows, i, known)
+		if c.Count = c.plus(part); part.Bad > 0 && r.Port != 0 {
+			c.Ports = append(c.Ports, failures{Port: r.Port, Bad: part.Bad})
 		}
-		if part.Bad > 0 && r.RejectedAt != "" && (rejectedAt == "" || !p.entersBy(r.RejectedAt)) { // Via names a middlebox anyway, and only this a front.
-			p.RejectedAt, rejectedAt = r.RejectedAt, r.RejectedAt
+		if r.Declined {
+			declined += part.Bad
+		}
+		if part.Bad > 0 && r.RejectedAt != "" && (rejectedAt == "" || !p.entersBy(r.RejectedAt)) { // Via names a middlebox anyway, and only this a virtual IP.
+			p.RejectedAt, p.Upstream, rejectedAt = r.RejectedAt, r.Upstream, r.RejectedAt
 		}
 		if part.Bad > 0 && r.Released {
 			p.Released = j.w.At
@@ -137,12 +169,21 @@ func (j *judging) count(p *path, rows []Row, known bool) bool {
 			relayRow = r
 		}
 	}
+	if c.Bad > 0 {
+		p.Declined = p.Declined/2 + 2*declined - c.Bad
+	}
+	if c.Bad < c.Calls {
+		p.Through = rhythm{First: cmp.Or(p.Through.First, c.At), Last: c.At, Windows: p.Through.Windows + 1}
+	}
 	if j.Total = j.Total.plus(c.Count); p.Outage != 0 && j.isDark(j.outage(p.Outage)) &&
-		slices.ContainsFunc(p.Ports, func(port uint16) bool { return isIn(j.outage(p.Outage).Ports, port) }) {
+		shares(slices.Concat(p.ports(), failingPorts([]cell{c}, p.usual(), 0)), j.outage(p.Outage).Ports) {
 		c.Calls, p.Elsewhere = c.Bad, p.Elsewhere+c.Calls-c.Bad
 	}
 	j.countRelay(p, &c, relayRow)
-	if c.Calls == 0 && !known && relayRow != nil && j.kind == FailedFlows { // A pool's first flow may be one that fails.
+	if j.noteErred(p, &c); c.Calls == 0 && relayRow != nil {
+		p.noteUntried(&c)
+	}
+	if c.Calls == 0 && known == nil && relayRow != nil && j.kind == FailedFlows { // A pool's first flow may be one that fails.
 		p.Last = c.At
 		return true
 	}
@@ -183,18 +224,25 @@ func (p *path) clear(n int, usual bool) {
 	}
 	if usual {
 		if p.Cells[n-1].At/hour != p.Cleared/hour && p.Usual.Calls > usualFrom {
-			p.Usual = Count{p.Usual.Calls / 2, p.Usual.Bad / 2}
+			p.Usual = p.Usual.halved()
 		}
 		p.Usual = p.Usual.plus(sum(p.Cells[:n]))
 	}
+	for i := range n {
+		if usual {
+			p.remember(&p.Cells[i], p.Cells[i].At-pastWindows)
+		} else if p.Hurt == nil || p.Hurt.Count == (Count{}) { // Its outage may yet be dated again.
+			p.remember(&p.Cells[i], p.Cells[i].At-maxCells)
+		}
+	}
 	p.Cleared, p.Cells = p.Cells[n-1].At, p.Cells[n:]
 	if len(p.Cells) == 0 {
-		p.Cells, p.Ports, p.RejectedAt = nil, nil, ""
+		p.Cells, p.RejectedAt, p.Upstream = nil, "", 0
 	}
 }
 
 // members returns the paths in an outage, or the free ones for 0.
-func (l *lane) members(id int) (paths []*path) {
+func (l *detector) members(id int) (paths []*path) {
 	for i := range l.Paths {
 		if l.Paths[i].Outage == id {
 			paths = append(paths, &l.Paths[i])

@@ -94,3 +94,42 @@ func TestAVictimsCountsKeepItsGoodCallsToAnotherPort(t *testing.T) {
 		t.Errorf("%+v", got)
 	}
 }
+
+func TestGoodCallsEndNoOutageOfAnotherPortHoweverManyHaveAnswered(t *testing.T) {
+	s, all := new(scene), scraped("web", 100, 0)
+	for port := range uint16(40) {
+		all.OpenPorts = append(all.OpenPorts, 10_000+port)
+	}
+	elsewhere := scraped("web", 0, 0)
+	elsewhere.Flows.Rows = append(elsewhere.Flows.Rows, row("web", 50, 0))
+	if s.repeat(30, all).repeat(3, scraped("web", 100, 100)).repeat(20, elsewhere); len(s.ended) > 0 || len(paging(s.ranked("db"))) != 1 {
+		t.Errorf("%+v has ended", s.ended)
+	}
+}
+
+func TestAVictimHasOnlyThePortsAtWhichItNowFailsBeyondChance(t *testing.T) {
+	window := func(own int64) outage.Window {
+		metrics, api := row("web", 20, 20), row("web", 100, own)
+		metrics.Port, api.Port = 9090, 8080
+		return outage.Window{Flows: outage.Signal{Rows: []outage.Row{api, metrics}}, OpenPorts: []uint16{8080}}
+	}
+	s := new(scene).repeat(30, scraped("web", 100, 0))
+	for _, c := range []struct {
+		windows int
+		own     int64
+		ports   []uint16
+	}{{30, 0, []uint16{9090}}, {1, 4, []uint16{9090}}, {10, 20, []uint16{8080, 9090}}, {40, 0, []uint16{9090}}} {
+		if got := s.repeat(c.windows, window(c.own)).state.Ongoing(); len(got) != 1 || !slices.Equal(got[0].Victims[0].Ports, c.ports) {
+			t.Fatalf("after %+v it has %+v", c, got)
+		}
+	}
+}
+
+func TestAnOutageAtAPortThatNeverAnsweredEndsOnceItsCallersAreBack(t *testing.T) {
+	moved := row("web", 100, 100)
+	moved.Port = 9000
+	s := deadPort("web", 0).flows(10, moved).repeat(5, scraped("web", 100, 0))
+	if len(s.ended) != 1 || s.ended[0].Kind != outage.FailedFlows || s.state.GoesOn() {
+		t.Errorf("%+v has ended, and %+v goes on", s.ended, s.state.Ongoing())
+	}
+}

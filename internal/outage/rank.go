@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/base/digraph"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -15,6 +16,8 @@ const (
 	criticalShare = 0.05
 	// An outage explains its victim's if that began from explainsBefore windows before it to explainsAfter windows after.
 	explainsBefore, explainsAfter = 6, 90
+	// HeldFor is how long after its end an outage pages at most, if no window settles.
+	HeldFor = 5 * time.Minute
 	// Under fewCalls of other callers may all have come before an outage began within its first window.
 	fewCalls = 20
 )
@@ -32,28 +35,40 @@ type Ranked struct {
 	// Root means that no other outage explains it. CausedBy has, in order, the services of those that do.
 	Critical, Root bool
 	CausedBy       []string
+	// OrRoot has the services whose fault would have given the same calls. One page is sent, and it names them.
+	OrRoot []string
+	// MayBeRoot means that it is among those of an outage that explains it.
+	MayBeRoot bool
+	// Shared is set by Share.
+	Shared Shared
 }
 
 // Pages reports whether somebody should be woken. A fresh outage's cause may take
 // a window longer to show, and one that is recovering may be only slower than its cause.
 func (r *Ranked) Pages() bool {
-	return r.Until == 0 && r.Critical && r.Root && !r.Fresh && !r.Recovering && !r.Imported
+	return (r.Until == 0 && !r.Recovering || r.Held) && r.Critical && r.Root && !r.Fresh && !r.Imported
 }
 
-// Rank sets Critical, Root and CausedBy. Expected reports whether a victim's bad calls are known to be harmless.
+// Rank sets Critical, Root, CausedBy, OrRoot and MayBeRoot. Expected reports whether a victim's bad calls are known to be harmless.
 func Rank(outages []Ranked, expected func(service string, v Victim) bool) {
 	setCritical(outages, expected)
 	all := make([]int, len(outages))
 	for i := range all {
 		all[i] = i
 	}
-	causes := findCauses(outages, expected)
+	byService := map[string][]int{}
+	for i := range outages {
+		byService[outages[i].Service] = append(byService[outages[i].Service], i)
+	}
+	findSuspects(outages, byService, expected)
+	causes := findCauses(outages, byService, expected)
 	roots := digraph.Sinks(all, causes)
 	for i := range outages {
 		var services []string
 		for _, cause := range causes[i] {
 			services = append(services, outages[cause].Service)
 		}
+		outages[i].MayBeRoot = !roots[i] && slices.ContainsFunc(causes[i], func(cause int) bool { return slices.Contains(outages[cause].OrRoot, outages[i].Service) })
 		slices.Sort(services)
 		outages[i].Root, outages[i].CausedBy = roots[i], slices.Compact(services)
 	}
@@ -82,11 +97,21 @@ func (r *Ranked) shares(expected func(string, Victim) bool) (bad, exempt float64
 			counted = counted.plus(c)
 		}
 	}
-	bad, all := float64(counted.Bad), float64(max(calls, counted.Bad, 1))
-	if calls < stretchCalls { // A few calls must have the share beyond chance.
-		bad = max(0, bad-2*math.Sqrt(bad*(1-bad/all)))
+	all := Count{max(calls, counted.Bad, 1), counted.Bad}
+	return r.undiluted(all).pagingShare(r.Grave && left.Bad == 0), float64(left.Calls) / float64(all.Calls)
+}
+
+// pagingShare is the share that pages. A few calls must have it beyond chance, and an outage
+// that is grave already must lack it beyond chance, so that a steady one's page does not come and go.
+func (c Count) pagingShare(grave bool) float64 {
+	bad := float64(c.Bad)
+	if grave && bad > 0 && (c.share() >= criticalShare || favours(c, c.share(), criticalShare) < spared) {
+		return max(c.share(), criticalShare)
 	}
-	return bad / all, float64(left.Calls) / all
+	if c.Calls < stretchCalls {
+		bad = max(0, bad-2*math.Sqrt(bad*max(0, 1-c.share())))
+	}
+	return bad / float64(max(c.Calls, 1))
 }
 
 // carriesOnlyExpected reports whether a victim is a relay with callers behind it, whose failures are all expected.
@@ -137,11 +162,8 @@ func setCritical(outages []Ranked, expected func(string, Victim) bool) {
 }
 
 // findCauses returns, for each outage, those that explain it.
-func findCauses(outages []Ranked, expected func(string, Victim) bool) map[int][]int {
-	causes, byService := map[int][]int{}, map[string][]int{}
-	for i := range outages {
-		byService[outages[i].Service] = append(byService[outages[i].Service], i)
-	}
+func findCauses(outages []Ranked, byService map[string][]int, expected func(string, Victim) bool) map[int][]int {
+	causes := map[int][]int{}
 	// ownFaults has, for each service that seems cut off, the outages of services that only it fails to reach.
 	ownFaults := map[int][]int{}
 	link := func(cause, effect int) {
@@ -154,8 +176,8 @@ func findCauses(outages []Ranked, expected func(string, Victim) bool) map[int][]
 		for _, v := range o.Victims {
 			for _, box := range outagesOf(byService, v.Via) {
 				switch other := &outages[box]; {
-				case o.Kind == Refused && o.Unready && other.Role == hop.Proxy, o.Kind == Errors && other.Kind == Errors:
-					link(i, box) // A proxy refuses calls for a backend that is gone, and any middlebox returns its backend's errors.
+				case o.Kind == Refused && o.Unready && other.Role == hop.Proxy, (o.Kind == Errors || o.Kind == Slow) && other.Kind == o.Kind:
+					link(i, box) // A proxy refuses calls for a backend that is gone, and any middlebox passes on its backend's errors and delays.
 				case o.Kind == Refused && v.entersBy(other.Service), o.Kind == Unrelayed && !o.Unready:
 					link(box, i) // A service gets nothing from a middlebox that is down, and is not the cause of that.
 				}
@@ -190,30 +212,71 @@ func linkOwnFaults(outages []Ranked, ownFaults map[int][]int, link func(cause, e
 
 // mayExplain reports whether an outage is grave enough, and has the times, to be the cause of another.
 func (r *Ranked) mayExplain(effect *Ranked) bool {
-	follows := func(lag hop.Window) bool { return lag >= -explainsBefore && lag <= explainsAfter }
-	return r.Critical && lastsFor(r.Until, effect) && !effect.Many && r.Service != effect.Service &&
-		follows(max(effect.Since, effect.Worse)-max(r.Since, r.Worse))
+	wasCritical := (effect.Until != 0 || effect.Recovering) && r.Kind != ClosedPort && r.Excuse == NoExcuse && r.share() >= criticalShare
+	return (r.Critical || wasCritical) && lastsFor(r.Until, effect) && !effect.Many && r.Service != effect.Service && effect.follows(r)
 }
 
-// isCutOffFrom reports whether one program reaches nobody, most calls to it fail, and it alone fails to reach a callee.
-func (r *Ranked) isCutOffFrom(callee *Ranked) bool {
-	return r.Isolated && r.Kind == FailedFlows && r.Role == hop.Plain && !r.Many && 2*r.Bad > r.Calls && callee.hurtsOnly(r.Service)
+func (r *Ranked) follows(cause *Ranked) bool {
+	lag := max(r.Since, r.Worse) - max(cause.Since, cause.Worse)
+	return lag >= -explainsBefore && lag <= explainsAfter
 }
 
-// hurtsOnly reports whether all of an outage's victims are one caller's paths, and others have had good calls meanwhile.
-func (r *Ranked) hurtsOnly(caller string) bool {
-	others := r.Count
-	for _, v := range r.Victims {
-		if others = others.minus(v.Count); v.Caller != caller {
-			return false
+// findSuspects sets OrRoot. journal/outage-limits.md has the two histories of each case.
+func findSuspects(outages []Ranked, byService map[string][]int, expected func(string, Victim) bool) {
+	for i := range outages {
+		o := &outages[i]
+		for _, v := range o.Victims {
+			if o.Kind == Errors && v.RejectedAt == "" { // Only the first middlebox has logged them.
+				o.suspect(strings.Split(v.Via, "\n")[1:]...)
+			}
+			for _, n := range byService[v.Caller] {
+				switch caller := &outages[n]; {
+				case max(caller.Since-o.Since, o.Since-caller.Since) > together || expected(o.Service, v):
+				case o.Kind == ClosedPort: // It may be dead from its first call.
+					caller.suspect(o.Service)
+				case caller.isCutOffFrom(o): // What still answers may be only an exporter.
+					caller.suspect(o.Service)
+					o.suspect(v.Caller)
+				case caller.mayBeCutOff() && caller.Since <= o.Since+1 && o.hasOneCaller(v.Caller):
+					o.suspect(v.Caller)
+				}
+			}
 		}
 	}
-	return !r.Dark && others.Calls > 2*others.Bad && others.Calls >= fewCalls
 }
 
-// lastsFor reports whether something with that end went on for as long as an outage. One that has ended may have been slower to recover.
+func (r *Ranked) suspect(services ...string) {
+	for _, s := range services {
+		if s != r.Service && !slices.Contains(r.OrRoot, s) {
+			r.OrRoot = with(r.OrRoot, s)
+		}
+	}
+}
+
+// mayBeCutOff reports whether one program reaches nobody, and most calls to it fail.
+func (r *Ranked) mayBeCutOff() bool {
+	return r.Isolated && r.Kind == FailedFlows && r.Role == hop.Plain && !r.Many && 2*r.Bad > r.Calls
+}
+
+func (r *Ranked) hasOneCaller(caller string) bool {
+	return !slices.ContainsFunc(r.Victims, func(v Victim) bool { return v.Caller != caller })
+}
+
+// isCutOffFrom reports whether such a program alone fails to reach a callee, while others have had good calls.
+func (r *Ranked) isCutOffFrom(callee *Ranked) bool {
+	if !r.mayBeCutOff() || callee.Dark || !callee.hasOneCaller(r.Service) {
+		return false
+	}
+	others := callee.Count
+	for _, v := range callee.Victims {
+		others = others.minus(v.Count)
+	}
+	return others.Calls > 2*others.Bad && others.Calls >= fewCalls
+}
+
+// lastsFor reports whether something with that end went on for as long as an outage. One that has ended, or is recovering, may have been slower to recover.
 func lastsFor(until hop.Window, effect *Ranked) bool {
-	return until == 0 || effect.Until != 0 && until > effect.Since && until+explainsBefore >= effect.Until
+	return until == 0 || until > effect.Since && (effect.Recovering || effect.Until != 0 && until+explainsBefore >= effect.Until)
 }
 
 func outagesOf(byService map[string][]int, via string) (outages []int) {

@@ -1,6 +1,7 @@
 package outage
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -60,19 +61,41 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 	}
 }
 
+// noteErred gives the cell of a failing relay the clients that have more logged errors than usual.
+func (j *judging) noteErred(p *path, c *cell) {
+	for i := 0; p.Relay && j.kind <= ClosedPort && c.seen().Bad > 0 && i < len(j.w.Errors.Rows); i++ {
+		r := &j.w.Errors.Rows[i]
+		if excess(r.Count, likelyShare(j.logged.Total)) < spared || r.lastVia() != p.Caller || find(j.logged.Paths, r.Path) == nil {
+			continue
+		}
+		c.Relay = cmp.Or(c.Relay, new(relayed))
+		c.Relay.Erred = append(c.Relay.Erred, r.Path)
+		if at, found := c.place(r.Path); !found { // Only the log shows where a proxy with several backends sent it.
+			c.Relay.Behind = slices.Insert(c.Relay.Behind, at, Entry{Path: r.Path})
+		}
+	}
+}
+
 // hasCarried reports whether a settled window has shown a path behind a relay, so that it is no ghost.
 func (j *judging) hasCarried(p *path, behind Path) bool {
-	if _, found := slices.BinarySearchFunc(j.through, behind, func(p path, q Path) int { return p.Compare(q) }); found {
+	if find(j.through, behind) != nil {
 		return true
 	}
-	has := func(c cell) bool {
-		if c.Relay == nil {
-			return false
-		}
-		_, found := slices.BinarySearchFunc(c.Relay.Behind, behind, func(e Entry, q Path) int { return e.Compare(q) })
-		return found
-	}
+	has := func(c cell) bool { return c.carries(behind) }
 	return p.Carries != nil && slices.ContainsFunc(p.Carries.Relayed, has) || slices.ContainsFunc(p.Cells, has)
+}
+
+// place seeks a path behind a relay's cell.
+func (c cell) place(behind Path) (at int, found bool) {
+	if c.Relay == nil {
+		return 0, false
+	}
+	return slices.BinarySearchFunc(c.Relay.Behind, behind, func(e Entry, q Path) int { return e.Compare(q) })
+}
+
+func (c cell) carries(behind Path) bool {
+	_, found := c.place(behind)
+	return found
 }
 
 // silent counts the calls behind a cell as bad.
@@ -100,7 +123,7 @@ func (j *judging) relaysAgain(p *path, c cell) *relay {
 // loggedBy returns the service's requests of this window that a middlebox was the last to pass on.
 func (j *judging) loggedBy(middlebox string) (logged Count) {
 	for i := range j.w.Errors.Rows {
-		if r := &j.w.Errors.Rows[i]; r.lastVia() == middlebox {
+		if r := &j.w.Errors.Rows[i]; r.lastVia() == middlebox && !r.Sampled {
 			logged = logged.plus(r.Count)
 		}
 	}
@@ -117,7 +140,7 @@ func (j *judging) noteServed(p *path) {
 		return
 	}
 	if p.Logged.Calls > stretchCalls {
-		p.Logged = Count{p.Logged.Calls / 2, p.Logged.Bad / 2}
+		p.Logged = p.Logged.halved()
 	}
 	p.Logged, p.LoggedAt = p.Logged.plus(logged), j.w.At
 }
@@ -179,11 +202,27 @@ func (j *judging) reviewExcuse(o *open, p *path) {
 	switch {
 	case p.Rerouted > 1 || p.Rerouted == 1 && !o.Unready:
 		o.Excuse = Rerouted
-	case o.Unready,
-		o.Excuse == SkipsWindows && watched && p.Carries.outlastsPauses(j.w.At-o.Since),
-		o.Excuse == CallerLeft && watched && !p.Carries.callersLeft(from(p.Cells, o.Since+SilentFor-1), j.w.At):
+	case o.Unready:
 		o.Excuse = NoExcuse
+	case o.Excuse == SkipsWindows && watched && p.Carries.outlastsPauses(j.w.At-o.Since),
+		o.Excuse == CallerLeft && watched && !p.Carries.callersLeft(from(p.Cells, o.Since+SilentFor-1), j.w.At):
+		if o.Excuse = NoExcuse; p.Carries.callersStayAway(from(p.Cells, o.Since+1)) {
+			o.Excuse = CallerLeft
+		}
 	}
+}
+
+// callersStayAway reports whether half of a relay's flows were for callers that are in none of some later cells. Chance in the others' calls has no part in that.
+func (r *relay) callersStayAway(later []cell) bool {
+	var away int64
+	for _, c := range r.Relayed {
+		for _, e := range c.Relay.Behind {
+			if !slices.ContainsFunc(later, func(c cell) bool { return c.carries(e.Path) }) {
+				away += e.Calls
+			}
+		}
+	}
+	return 2*away >= sum(r.Relayed).Calls
 }
 
 // callersLeft reports whether the calls for a relay, in some cells up to a window, have fallen by half as many as it had

@@ -1,78 +1,174 @@
 package outage
 
-import "slices"
+import (
+	"hash/maphash"
+	"math/bits"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/packed"
+)
 
 // suspicious evidence is far enough short of conclusive to allow for what a screen leaves out.
 const suspicious = 15
 
 // A Screen tells, at a small part of the cost, that [Step] would open no outage in some windows that are not final. It keeps an
-// upper bound on the evidence of each path and of their sum, at the usual shares of one State. It is never changed.
-type Screen struct{ lanes [Unrelayed]bounds }
-
-// bounds has those of a lane. Paths is beside the lane's own.
-type bounds struct {
-	paths []float32
-	sums  [pools]float32
+// upper bound on the evidence of each path and of their sum, at the usual shares of one State. It needs no Entry, and is never changed.
+type Screen struct {
+	// known is a hash table of all detectors' paths, of which so many are in use. Bounds is beside it.
+	known     []screened
+	used      int
+	bounds    []float32
+	detectors [Unrelayed]struct {
+		sums      [pools]float32
+		strangers float32
+	}
+	openPorts []uint16
+	paces     []pace
 }
 
-// Screen returns that of a state.
-func (s *State) Screen() *Screen {
-	screen := new(Screen)
-	for kind := range s.Lanes {
-		l, bounds := &s.Lanes[kind], &screen.lanes[kind]
-		bounds.paths = make([]float32, len(l.Paths))
-		for i := range l.Paths {
-			_, evidence := onset(l.Paths[i].Cells, l.Paths[i].usual())
-			bounds.paths[i] = float32(evidence)
+// screened has a path's key, which is never 0, in two halves.
+type screened struct {
+	low, high uint32
+	usual     float32
+}
+
+// A PathKey is a hash, which is the same throughout one process.
+type PathKey uint64
+
+var keySeed = maphash.MakeSeed()
+
+// CallerKey returns that of a path's caller.
+func CallerKey(caller, region string) PathKey {
+	return PathKey(maphash.Comparable(keySeed, [2]string{caller, region}))
+}
+
+// ViaKey returns that of its middleboxes.
+func ViaKey(via string) PathKey {
+	if via == "" {
+		return 0
+	}
+	return PathKey(maphash.String(keySeed, via))
+}
+
+// Key returns a path's, given those of its names.
+func (p *Path) Key(caller, via PathKey) PathKey {
+	return caller + via + spread*PathKey(packed.Bit(p.Relay)<<8|uint64(p.RelayPort)<<9)
+}
+
+// spread is odd, so that different numbers times it stay different.
+const spread = 0x9e3779b97f4a7c15
+
+func (p *Path) key() PathKey { return p.Key(CallerKey(p.Caller, p.Region), ViaKey(p.Via)) }
+
+func (s *Signal) key(row int) PathKey {
+	if len(s.Keys) > 0 {
+		return s.Keys[row]
+	}
+	return s.Rows[row].key()
+}
+
+// slot returns where a detector's path is in the table, or else where it would go.
+func (s *Screen) slot(kind Kind, of PathKey) (at int, key screened) {
+	hash := uint64(of+spread*PathKey(kind)<<1) | 1
+	key = screened{low: uint32(hash), high: uint32(hash >> 32)}
+	place, _ := bits.Mul64(hash, uint64(len(s.known)))
+	for at = int(place); s.known[at].low != 0 && (s.known[at].low != key.low || s.known[at].high != key.high); {
+		if at++; at == len(s.known) {
+			at = 0
 		}
+	}
+	return at, key
+}
+
+// Screen returns that of a state in which no outage goes on.
+func (s *State) Screen() *Screen {
+	screen := &Screen{openPorts: s.OpenPorts, paces: s.Paces}
+	for kind := range s.Lanes {
+		screen.used += len(s.Lanes[kind].Paths)
+	}
+	size := screen.used + screen.used/2 + 4
+	screen.known, screen.bounds = make([]screened, size), make([]float32, size)
+	for kind := range s.Lanes {
+		l, own := &s.Lanes[kind], &screen.detectors[kind]
+		for i := range l.Paths {
+			p := &l.Paths[i]
+			at, key := screen.slot(Kind(kind), p.key())
+			usual := p.usual()
+			_, evidence := onset(p.Cells, usual)
+			key.usual = float32(usual)
+			screen.known[at], screen.bounds[at] = key, float32(evidence)
+		}
+		own.strangers = l.Strangers
 		for which, pool := range l.Pools {
 			if pool.Score > 0 {
 				_, evidence := onset(summed(l.pooled(which), pool.Since))
-				bounds.sums[which] = float32(evidence)
+				own.sums[which] = float32(evidence)
 			}
 		}
 	}
 	return screen
 }
 
-// Step returns the screen after a window, or nil if that must be judged. The state is the one that the screen began with.
-func (screen Screen) Step(s *State, w *Window) *Screen {
-	if w.Finality == Final || s.GoesOn() || s.presumedOpen(w) != nil || slices.ContainsFunc(w.OpenPorts, func(port uint16) bool { return !isIn(s.OpenPorts, port) }) {
+// Step returns the screen after a window, or nil if that must be judged.
+func (s *Screen) Step(w *Window) *Screen {
+	next := *s
+	next.openPorts = inserted(s.openPorts, w.OpenPorts...)
+	closed, known := next.closedPorts(w)
+	if w.Finality == Final || known { // Such a port may be presumed to be open.
 		return nil
 	}
+	if len(w.Timed) > 0 {
+		w, _ = (&State{Paces: s.paces}).withSlow(w)
+	}
+	next.bounds = slices.Clone(s.bounds)
 	for kind, signal := range w.signals() {
-		j := judging{lane: s.Lanes[kind], kind: Kind(kind), w: w, signal: signal, openPorts: s.OpenPorts}
-		if len(signal.Rows) > 0 && !screen.lanes[kind].step(&j) {
+		if len(signal.Rows) > 0 && (closed || Kind(kind) != ClosedPort) && !next.step(s, &judging{kind: Kind(kind), w: w, signal: signal, openPorts: next.openPorts}) {
 			return nil
 		}
 	}
-	return &screen
+	return &next
 }
 
-// step reports whether the bounds stay low after a window.
-func (b *bounds) step(j *judging) bool {
+// closedPorts reports whether some flow has failed at a port that has never answered, and whether its path may be known.
+func (s *Screen) closedPorts(w *Window) (some, known bool) {
+	for i := range w.Flows.Rows {
+		if r := &w.Flows.Rows[i]; r.Bad != 0 && r.Port != 0 && !isIn(s.openPorts, r.Port) {
+			at, _ := s.slot(FailedFlows, w.Flows.key(i))
+			some, known = true, known || !r.Released && (r.Relay || s.known[at].low != 0)
+		}
+	}
+	return some, known
+}
+
+// step reports whether a detector's bounds stay low after a window. It changes nothing that is the old screen's.
+func (s *Screen) step(old *Screen, j *judging) bool {
 	var (
-		sums   [pools]Count
-		usuals [pools]float64
-		at     int
+		sums    [pools]Count
+		usuals  [pools]float64
+		unknown strangers
+		own     = &s.detectors[j.kind]
 	)
-	b.paths = slices.Clone(b.paths)
-	for rows := range byPath(j.signal.Rows) {
-		for at < len(j.Paths) && j.Paths[at].Compare(rows[0].Path) < 0 {
-			at++
+	for first, end, all := 0, 0, j.signal.Rows; first < len(all); first = end {
+		of, released := j.signal.key(first), all[first].Released
+		for end = first + 1; end < len(all) && j.signal.key(end) == of; end++ {
+			released = released || all[end].Released
 		}
-		known, c := at < len(j.Paths) && j.Paths[at].Path == rows[0].Path, Count{}
-		for i := range rows {
-			c = c.plus(j.part(&rows[i], known))
-		}
-		switch {
-		case c.Calls == 0 || !known && j.w.Finality == Open:
-			continue
-		case !known:
+		if released && j.w.Finality != Open { // Whether those count depends on the path's past.
 			return false
 		}
-		usual := j.Paths[at].usual()
-		if b.paths[at] = raised(b.paths[at], c, usual); b.paths[at] >= suspicious {
+		c := j.own(all[first:end], nil)
+		if c.Calls == 0 {
+			continue
+		}
+		at, key := s.slot(j.kind, of)
+		if isNew := s.known[at].low == 0; isNew && j.w.Finality == Open {
+			unknown.add(c)
+			continue
+		} else if isNew && !s.admit(old, at, key, c) {
+			return false
+		}
+		usual := float64(s.known[at].usual)
+		if s.bounds[at] = raised(s.bounds[at], c, usual); s.bounds[at] >= suspicious {
 			return false
 		}
 		for which := range pools {
@@ -83,10 +179,36 @@ func (b *bounds) step(j *judging) bool {
 	}
 	for which, c := range sums {
 		if c.Calls > 0 {
-			b.sums[which] = raised(b.sums[which], c, usuals[which]/float64(c.Calls))
+			own.sums[which] = raised(own.sums[which], c, usuals[which]/float64(c.Calls))
 		}
 	}
-	return slices.Max(b.sums[:]) < suspicious
+	own.strangers = unknown.raise(own.strangers)
+	return max(slices.Max(own.sums[:]), own.strangers) < suspicious
+}
+
+// admit adds a path that a settled window has made, if there is room, and its first calls are too few to lower its usual share.
+func (s *Screen) admit(old *Screen, at int, key screened, first Count) bool {
+	if s.used+1+s.used/8 >= len(s.known) || usualShare(Count{Calls: first.Calls}) < maxUsual {
+		return false
+	}
+	if s.used++; s.used == old.used+1 {
+		s.known = slices.Clone(s.known)
+	}
+	key.usual = maxUsual
+	s.known[at] = key
+	return true
+}
+
+// strangers has the calls of an open window whose callers may be ghosts, and the most evidence that one of them gives.
+type strangers struct {
+	all  Count
+	most float64
+}
+
+func (s *strangers) add(c Count) { s.all, s.most = s.all.plus(c), max(s.most, excess(c, maxUsual)) }
+
+func (s *strangers) raise(bound float32) float32 {
+	return max(raised(bound, s.all, maxUsual), float32(s.most))
 }
 
 // raised returns a bound after one more window. No share that is an outage's fits that window better than the one taken here.

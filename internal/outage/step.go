@@ -1,81 +1,72 @@
 package outage
 
 import (
-	"math"
 	"slices"
-	"sync"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
 // A State is what the judge remembers of one service. The zero State knows nothing. It is never changed, and the
 // codec package can store it. Its size is bounded by the service's paths of the last day, and maxCells for each.
 type State struct {
-	// Lanes has one for each kind before Unrelayed, whose outages are in the lane of failed flows.
-	Lanes [Unrelayed]lane
-	// OpenPorts has, in order, every port at which a flow has been seen to succeed.
-	OpenPorts []uint16
+	// Lanes has one for each kind before Unrelayed, whose outages are in the detector of failed flows.
+	Lanes [Unrelayed]detector
+	// OpenPorts has, in order, every port at which a flow has been seen to succeed, and those that are only Presumed to be open.
+	OpenPorts, Presumed []uint16
+	// Paces are in the order of their paths. SlowAfter is that of the latest window with slow requests.
+	Paces     []pace  `cbor:",omitempty"`
+	SlowAfter hop.Bar `cbor:",omitempty"`
 }
 
 // Step returns the state after a window, and the outages that it shows to have ended. Windows must come in
 // order. One with no calls may be left out while no outage goes on. Step keeps no part of w.
 func Step(s State, w *Window) (State, []Outage) {
-	for _, port := range w.OpenPorts {
-		s.OpenPorts = inserted(s.OpenPorts, port)
+	if s.OpenPorts = inserted(s.OpenPorts, w.OpenPorts...); shares(w.OpenPorts, s.Presumed) {
+		s.Presumed = slices.DeleteFunc(slices.Clone(s.Presumed), func(port uint16) bool { return slices.Contains(w.OpenPorts, port) })
 	}
-	for _, port := range s.presumedOpen(w) {
-		s.OpenPorts = inserted(s.OpenPorts, port)
+	presumed := s.presumedOpen(w)
+	s.OpenPorts, s.Presumed = inserted(s.OpenPorts, presumed...), inserted(s.Presumed, presumed...)
+	w, known := s.withSlow(w)
+	if slices.ContainsFunc(w.Slow.Rows, func(r Row) bool { return r.Bad > 0 }) {
+		s.SlowAfter = w.SlowAfter
 	}
 	var ended []Outage
 	for kind, signal := range w.signals() {
 		if len(signal.Rows)+len(s.Lanes[kind].Paths) == 0 {
 			continue
 		}
-		j := judging{lane: s.Lanes[kind], kind: Kind(kind), w: w, signal: signal, openPorts: s.OpenPorts, through: s.Lanes[Refused].Paths}
+		j := judging{detector: s.Lanes[kind], kind: Kind(kind), w: w, signal: signal, openPorts: s.OpenPorts, presumed: s.Presumed, through: s.Lanes[Refused].Paths, logged: s.Lanes[Errors]}
 		j.run()
-		s.Lanes[kind], ended = j.lane, append(ended, j.ended...)
+		s.Lanes[kind], ended = j.detector, append(ended, j.ended...)
 	}
+	ended = s.withBars(ended)
+	s.learn(w, known)
 	return s, ended
 }
 
-// presumedOpen returns the ports of a known caller's failures that only seem closed. The service's calls have moved there, or history
-// from before 0.6.0 has no ports: it has had good calls but at no known port, or the path was already failing at none.
-func (s *State) presumedOpen(w *Window) (ports []uint16) {
-	l, moved := &s.Lanes[FailedFlows], sync.OnceValue(w.portOfMostCalls)
-	for i := 0; i < len(w.Flows.Rows) && l.Total.Bad < l.Total.Calls; i++ {
-		r := &w.Flows.Rows[i]
-		if r.Bad == 0 || r.Port == 0 || r.Released || isIn(s.OpenPorts, r.Port) {
-			continue
-		}
-		at, known := slices.BinarySearchFunc(l.Paths, r.Path, func(p path, q Path) int { return p.Compare(q) })
-		if known && (len(s.OpenPorts) == 0 || l.Paths[at].Hurt != nil && len(l.Paths[at].Ports) == 0 || r.Port == moved()) {
-			ports = append(ports, r.Port)
-		}
-	}
-	return ports
-}
-
-// portOfMostCalls returns the port at which nearly all of a window's flows failed, or 0. No stale scrape has so many.
-func (w *Window) portOfMostCalls() uint16 {
-	bad, calls := map[uint16]int64{}, int64(0)
-	for i := range w.Flows.Rows {
-		r := &w.Flows.Rows[i]
-		bad[r.Port], calls = bad[r.Port]+r.Bad, calls+r.Calls
-	}
-	for port, n := range bad {
-		if n >= fewCalls && (Count{calls, n}).share() >= maxLevel && port != math.MaxUint16 { // That one stands for a scan.
-			return port
-		}
-	}
-	return 0
-}
-
-// signals returns what each lane judges.
+// signals returns what each detector judges.
 func (w *Window) signals() [Unrelayed]*Signal {
 	return [...]*Signal{FailedFlows: &w.Flows, ClosedPort: &w.Flows, Refused: &w.Refusals, Errors: &w.Errors, Slow: &w.Slow}
 }
 
 // GoesOn reports whether any outage does.
 func (s *State) GoesOn() bool {
-	return slices.ContainsFunc(s.Lanes[:], func(l lane) bool { return len(l.Open) > 0 })
+	return slices.ContainsFunc(s.Lanes[:], func(l detector) bool { return len(l.Open) > 0 })
+}
+
+// GoesOnAtReleased reports whether one does that has calls to addresses which the service last held.
+func (s *State) GoesOnAtReleased() bool {
+	return slices.ContainsFunc(s.Lanes[FailedFlows].Open, func(o open) bool { return o.Released })
+}
+
+// Withheld returns the first open window that may show an outage once it has settled and shown its callers to be no ghosts, or 0.
+func (s *State) Withheld() (first hop.Window) {
+	for i := range s.Lanes {
+		if w := s.Lanes[i].Withheld; w != 0 && (first == 0 || w < first) {
+			first = w
+		}
+	}
+	return first
 }
 
 // Ongoing returns the outages that have not ended.
@@ -86,44 +77,38 @@ func (s State) Ongoing() (outages []Outage) {
 			outages = append(outages, l.report(&l.Open[j]))
 		}
 	}
-	return outages
+	return s.withBars(outages)
 }
 
-func isIn(ports []uint16, port uint16) bool {
-	_, found := slices.BinarySearch(ports, port)
-	return found
-}
-
-// inserted returns a sorted set with one more port. It never writes to the set.
-func inserted(ports []uint16, port uint16) []uint16 {
-	i, found := slices.BinarySearch(ports, port)
-	if found {
-		return ports
-	}
-	return slices.Insert(slices.Clip(ports), i, port)
-}
-
-// A lane judges one signal of one service.
-type lane struct {
+// A detector judges one signal of one service.
+type detector struct {
 	// Paths are in order. Each is in one open outage, or else free.
 	Paths []path
 	// Open has the outages that go on, in the order in which they were found.
 	Open   []open
 	LastID int
-	// Total has all calls so far whose outcome was seen.
+	// Total has all calls so far whose outcome was seen, and Past those of each of the latest windows.
 	Total Count
+	Past  past
 	Pools [pools]pool
+	// Strangers bounds the evidence of an outage in the open windows' calls that have no path yet. Withheld is the one in which that became conclusive, or 0.
+	Strangers float32    `cbor:",omitempty"`
+	Withheld  hop.Window `cbor:",omitempty"`
+	// spare, unless nil, is lent for the paths of the next step.
+	spare []path
 }
 
-// judging is one step of a lane. It owns the slices Paths and Open, but nothing that their elements point to.
+// judging is one step of a detector. It owns the slices Paths and Open, but nothing that their elements point to.
 type judging struct {
-	lane
-	kind      Kind
-	w         *Window
-	signal    *Signal
-	openPorts []uint16
+	detector
+	kind                Kind
+	w                   *Window
+	signal              *Signal
+	openPorts, presumed []uint16
 	// through has the paths by which callers reach the service through middleboxes.
 	through []path
+	// logged has the service's requests before this window.
+	logged detector
 	// before is Total before this window.
 	before Count
 	ended  []Outage
@@ -131,7 +116,9 @@ type judging struct {
 
 func (j *judging) run() {
 	j.Open, j.before = slices.Clone(j.Open), j.Total
-	j.countRows()
+	if j.countRows(); j.Total != j.before {
+		j.Past = j.Past.after(j.w.At-maxCells).plus(j.w.At, j.Total.minus(j.before))
+	}
 	for i := range j.Open {
 		j.follow(&j.Open[i])
 	}
@@ -142,6 +129,7 @@ func (j *judging) run() {
 	j.findUnrelayed()
 	for i := range j.Open {
 		j.noteFacts(&j.Open[i])
+		j.redate(&j.Open[i])
 	}
 	j.trimPaths()
 }

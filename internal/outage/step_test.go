@@ -22,6 +22,7 @@ func TestAStepChangesNoEarlierStateAndAStoredOneGoesOnAlike(t *testing.T) {
 	for seed := range uint64(outagetest.Plots) {
 		service := outagetest.New(seed).Services[0]
 		var state, stored outage.State
+		var packer outage.Packer
 		for i := range service.Final {
 			before := codec.Append(nil, state)
 			next, ended := outage.Step(state, &service.Final[i])
@@ -36,6 +37,15 @@ func TestAStepChangesNoEarlierStateAndAStoredOneGoesOnAlike(t *testing.T) {
 			again, endedAgain := outage.Step(stored, &service.Final[i])
 			if !bytes.Equal(after, codec.Append(nil, again)) || !reflect.DeepEqual(ended, endedAgain) {
 				t.Fatalf("seed %d: window %d went otherwise from a stored state", seed, i)
+			}
+			var rest outage.Packed
+			if err := codec.Decode(codec.Append(nil, packer.Pack(&state)), &rest); err != nil {
+				t.Fatalf("seed %d: the packed state before window %d gives %v", seed, i, err)
+			}
+			again, endedAgain = outage.Step(packer.Unpack(&rest), &service.Final[i])
+			if !bytes.Equal(packer.Pack(&next).Data, packer.Pack(&again).Data) ||
+				!reflect.DeepEqual(ended, endedAgain) || !reflect.DeepEqual(next.Ongoing(), again.Ongoing()) {
+				t.Fatalf("seed %d: window %d went otherwise from a packed state", seed, i)
 			}
 			state = next
 		}
@@ -184,7 +194,7 @@ func TestAGhostIsBehindNoRelay(t *testing.T) {
 	}
 }
 
-func TestCallsToReleasedAddressesCountOnlyForKnownCallersOfAServiceWithNone(t *testing.T) {
+func TestCallsToReleasedAddressesCountOnlyForKnownCallersThatNoLongerGetThrough(t *testing.T) {
 	released := func(caller string) outage.Signal {
 		r := row(caller, 100, 100)
 		r.Released = true
@@ -195,7 +205,8 @@ func TestCallsToReleasedAddressesCountOnlyForKnownCallersOfAServiceWithNone(t *t
 		want int
 	}{
 		{outage.Window{Flows: released("web"), NoAddress: true}, 1},
-		{outage.Window{Flows: released("web")}, 0},
+		{outage.Window{Flows: released("web")}, 1},
+		{outage.Window{Flows: outage.Signal{Rows: append(released("web").Rows, row("web", 1, 0))}}, 0},
 		{outage.Window{Flows: released("stranger"), NoAddress: true}, 0},
 	} {
 		if got := new(scene).flows(10, row("web", 100, 0)).repeat(5, c.w).state.Ongoing(); len(got) != c.want || c.want > 0 && !got[0].Released {
@@ -292,13 +303,15 @@ func TestNoPortIsCalledClosedForWantOfOlderHistory(t *testing.T) {
 	}{
 		"it fails through the upgrade, beside a port that answers": {bad, []uint16{9100}, outage.FailedFlows},
 		"it fails before any call has succeeded since":             {good, nil, outage.FailedFlows},
-		"only another port has answered":                           {good, []uint16{9100}, outage.ClosedPort},
+		"it gets through at another port":                          {good, []uint16{9100}, outage.ClosedPort},
 	} {
 		var state outage.State
 		for at := hop.Window(1); at < 500; at++ {
 			w := outage.Window{At: at, Finality: outage.Final, Flows: outage.Signal{Rows: []outage.Row{{Path: web, Count: good}}}}
 			if row := &w.Flows.Rows[0]; at >= 40 {
-				row.Count, row.Port, w.OpenPorts = bad, 80, c.openPorts
+				if row.Count, row.Port, w.OpenPorts = bad, 80, c.openPorts; c.kind == outage.ClosedPort {
+					w.Flows.Rows = append(w.Flows.Rows, outage.Row{Path: web, Count: good})
+				}
 			} else if at >= 30 {
 				row.Count = c.last
 			}
@@ -325,5 +338,95 @@ func TestAnOutageHasTheWindowsThatShowedItsStartAndItsEnd(t *testing.T) {
 	s := new(scene).flows(20, row("web", 100, 0)).flows(1, row("web", 100, 100)).flows(5, row("web", 100, 0))
 	if len(s.ended) != 1 || s.ended[0].Found != 21 || s.ended[0].Closed != 25 {
 		t.Fatalf("got %+v, want one that window 21 showed and the windows before 25 closed", s.ended)
+	}
+}
+
+func TestAServedRelayHasBehindItOnlyTheClientsWithLoggedErrors(t *testing.T) {
+	window := func(bad, errors int64) outage.Window {
+		relay, w := row("lb", 100, bad), outage.Window{}
+		for i, client := range []string{"cart", "web"} {
+			logged := row(client, 200, errors*int64(i))
+			logged.Via, relay.Relay = "lb", true
+			relay.Behind, w.Errors.Rows = append(relay.Behind, outage.Entry{Path: logged.Path, Calls: 25}), append(w.Errors.Rows, logged)
+		}
+		w.Flows.Rows = []outage.Row{relay}
+		return w
+	}
+	all := new(scene).repeat(10, window(0, 0)).repeat(5, window(50, 1)).repeat(1, window(50, 13)).ranked("db")
+	if len(all) != 1 || len(all[0].Victims) != 2 || all[0].Victims[1].Caller != "web" || len(paging(all)) > 0 {
+		t.Errorf("%+v", all)
+	}
+}
+
+// Each pair of histories has the same calls, as journal/outage-limits.md shows.
+func TestAPageNamesEveryServiceWhoseFaultWouldGiveTheSameCalls(t *testing.T) {
+	cutOff := func() []outage.Ranked {
+		sends := func(bad int64) outage.Window {
+			return outage.Window{Flows: outage.Signal{Rows: []outage.Row{row("web", 100, bad)}}, Sends: true, Reaches: bad == 0}
+		}
+		return new(scene).repeat(10, sends(0)).repeat(10, sends(100)).ranked("pay")
+	}
+	scraped := func(service string) []outage.Ranked {
+		return new(scene).flows(10, row("pay", 100, 0), row("scraper", 10, 0)).flows(10, row("pay", 100, 100), row("scraper", 10, 0)).ranked(service)
+	}
+	closed := row("pay", 100, 100)
+	closed.Port = 5432
+	logged := row("web", 100, 100)
+	logged.Via = "ingress\nbox"
+	for name, c := range map[string]struct {
+		all  []outage.Ranked
+		want map[string][]string
+	}{
+		"pay is cut off, or dies with db":                {slices.Concat(cutOff(), down("pay").ranked("db")), map[string][]string{"db": {"pay"}}},
+		"or with two callees, whose exporters answer":    {slices.Concat(cutOff(), scraped("db"), scraped("cache")), map[string][]string{"pay": {"db", "cache"}}},
+		"db has never answered, and pay may not need it": {slices.Concat(down("web").ranked("pay"), new(scene).flows(10).flows(10, closed).ranked("db")), map[string][]string{"pay": {"db"}}},
+		"pay reaches others":                             {slices.Concat(down("web").ranked("pay"), down("pay").ranked("db")), map[string][]string{"db": nil}},
+		"db makes the errors, or a box before it": {
+			new(scene).repeat(5, outage.Window{Errors: outage.Signal{Rows: []outage.Row{logged}}}).ranked("db"), map[string][]string{"db": {"box"}},
+		},
+	} {
+		got := map[string][]string{}
+		paging(c.all)
+		for _, o := range c.all {
+			if o.Pages() {
+				got[o.Service] = o.OrRoot
+			}
+		}
+		if !reflect.DeepEqual(got, c.want) {
+			t.Errorf("%s: the pages are %v", name, got)
+		}
+	}
+}
+
+// The recomputation of outages does not know which sources were missing, and must find the same ones.
+func TestAMissingSourceMovesNoEndOfAnOutageThatItDidNotHide(t *testing.T) {
+	at := func(caller string, port uint16, calls, bad int64) outage.Row {
+		r := row(caller, calls, bad)
+		r.Port = port
+		return r
+	}
+	var ends [2][]hop.Window
+	for missing := range ends {
+		s := new(scene)
+		play := func(n int, ports []uint16, rows ...outage.Row) {
+			for range n {
+				w := outage.Window{Flows: outage.Signal{Rows: append(rows, at("web", 0, 300, 0))}, OpenPorts: ports}
+				w.Missing = []hop.Window{s.now + 1}[:missing]
+				s.repeat(1, w)
+			}
+		}
+		play(10, []uint16{80, 81}, at("cron", 0, 40, 0))
+		for range 3 {
+			play(1, []uint16{80, 81}, at("cron", 0, 25, 0), at("cron", 80, 15, 15))
+			play(3, []uint16{81})
+		}
+		play(1, []uint16{80, 81}, at("cron", 0, 25, 0), at("cron", 81, 8, 8))
+		play(10, []uint16{81}, at("cron", 0, 40, 0))
+		for _, o := range s.ended {
+			ends[missing] = append(ends[missing], o.Until)
+		}
+	}
+	if len(ends[0]) != 1 || !slices.Equal(ends[0], ends[1]) {
+		t.Errorf("outages end at %v, and at %v while a source is missing", ends[0], ends[1])
 	}
 }

@@ -23,7 +23,12 @@ type hit struct {
 	Until hop.Window
 	// Struck means that some of the relay's calls went wrong in one of their windows.
 	Struck bool
+	// Erred is the end of the last such window in which a log shows more errors of theirs than usual, or 0.
+	Erred hop.Window
 }
+
+// erredFor is how many windows a client stays hit after its last errors, behind a relay that serves it.
+const erredFor = 3
 
 // setHurt makes a member a victim for good, and fixes its start.
 func (p *path) setHurt(o *open) {
@@ -37,8 +42,10 @@ func (p *path) setHurt(o *open) {
 // start returns the outage's start, unless the path's own calls show a later one.
 func (p *path) start(o *open) hop.Window {
 	first, _ := onset(p.Cells, p.usual())
-	wasWell := favours(sum(p.Cells[:first]), p.usual(), level(sum(p.Cells[first:]), p.usual())) >= slight
+	wasWell := favours(sum(p.Cells[:first]), p.usual(), min(level(sum(p.Cells[first:]), p.usual()), o.level(p.usual()))) >= slight
 	switch {
+	case o.Rise.Length > sudden && p.Cleared < o.Since && o.Rise.explains(p.Cells, p.Cells[first].At) >= 0:
+		return o.Since
 	case wasWell:
 		return p.Cells[first].At
 	case p.Cells[0].Bad > 0 || p.Cleared >= o.Since:
@@ -46,6 +53,9 @@ func (p *path) start(o *open) hop.Window {
 	}
 	return o.Since
 }
+
+// level returns the share of bad calls that a victim would have.
+func (o *open) level(usual float64) float64 { return max(o.Level, level(sum(o.Cells), usual)) }
 
 // fold keeps a member's cells within maxCells.
 func (p *path) fold(o *open) {
@@ -56,10 +66,30 @@ func (p *path) fold(o *open) {
 		p.setHurt(o)
 	}
 	n := max(0, len(p.Cells)-maxCells)
-	if p.Hurt != nil {
+	if p.Hurt != nil && n > 0 {
 		p.Hurt = p.Hurt.plus(p.Cells[:n])
+		p.foldUntried(p.Cells[n-1].At + 1)
 	}
 	p.clear(n, false)
+}
+
+// foldUntried moves the untried calls before a window into a Hurt that is not yet shared.
+func (p *path) foldUntried(until hop.Window) {
+	h, rest := p.Hurt, []pastEntry(nil)
+	h.Behind = slices.Clone(h.Behind)
+	for _, e := range p.Untried {
+		if calls := p.untried(e.Entry.Path, h.Since, until); calls > 0 {
+			i, found := slices.BinarySearchFunc(h.Behind, e.Entry.Path, func(h hit, q Path) int { return h.Compare(q) })
+			if e.Entry.Calls = 0; !found {
+				h.Behind = slices.Insert(h.Behind, i, hit{Entry: e.Entry})
+			}
+			h.Behind[i].Calls += calls
+		}
+		if e.Past = e.Past.after(until - 1); e.Past.Last >= until {
+			rest = append(rest, e)
+		}
+	}
+	p.Untried = rest
 }
 
 func (h hurt) plus(cells []cell) *hurt {
@@ -79,8 +109,11 @@ func withHits(hits []hit, c cell) []hit {
 			all, hits = append(all, hits[0]), hits[1:]
 		}
 		h := hit{Entry: e, Struck: c.Bad > 0}
+		if slices.Contains(c.Relay.Erred, e.Path) {
+			h.Erred = c.At + 1
+		}
 		if len(hits) > 0 && hits[0].Path == e.Path {
-			h.Struck = h.Struck || hits[0].Struck
+			h.Struck, h.Erred = h.Struck || hits[0].Struck, max(h.Erred, hits[0].Erred)
 			h.Calls, h.Onward, hits = h.Calls+hits[0].Calls, cmp.Or(h.Onward, hits[0].Onward), hits[1:]
 		}
 		if c.share() >= maxLevel {
@@ -94,7 +127,7 @@ func withHits(hits []hit, c cell) []hit {
 // victims returns a member, if it is a victim by its first n cells, and those behind it. Until is
 // where the outage ended, or 0. One bad call makes a victim, unless its own calls show that it is spared.
 func (p path) victims(o *open, n int, until hop.Window) []Victim {
-	if p.Cells = p.Cells[:n]; p.Hurt == nil && sum(p.Cells).Bad > 0 && favours(sum(p.Cells), p.usual(), max(o.Level, level(sum(o.Cells), p.usual()))) < spared {
+	if p.Cells = p.Cells[:n]; p.Hurt == nil && sum(p.Cells).Bad > 0 && favours(sum(p.Cells), p.usual(), o.level(p.usual())) < spared {
 		p.setHurt(o)
 	}
 	if p.Hurt == nil || p.Hurt.plus(p.Cells).Bad == 0 && !slices.ContainsFunc(p.Cells, func(c cell) bool { return c.Bad > 0 }) {
@@ -110,29 +143,35 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 		}
 	}
 	all := p.Hurt.plus(p.Cells)
-	victims := []Victim{{Path: p.Path, Since: all.Since, Until: until, Count: all.Count, Ports: p.Ports, RejectedAt: p.RejectedAt, Released: p.Released != 0 && p.Released >= all.Since}}
+	victims := []Victim{{Path: p.Path, Since: all.Since, Until: until, Count: all.Count, Ports: p.ports(), RejectedAt: p.RejectedAt, Upstream: p.Upstream, Released: p.Released != 0 && p.Released >= all.Since}}
 	if until == 0 {
 		victims[0].Recent, victims[0].Calls = p.Recent, all.Calls+p.Elsewhere
+		if len(p.RecentPorts) > 0 {
+			victims[0].Ports = p.RecentPorts
+		}
 	}
-	if victims[0].Served = p.isServed(); victims[0].Served {
-		return victims
-	}
+	served := p.isServed()
+	victims[0].Served = served
 	for _, e := range all.Behind {
-		if !e.Struck {
+		if !e.Struck || served && e.Erred == 0 || !served && e.Calls == 0 {
 			continue
 		}
-		v := Victim{Path: e.Path, Since: all.Since, Until: until, Count: Count{Calls: e.Calls}, Behind: true, Onward: e.Onward}
+		v := Victim{Path: e.Path, Since: all.Since, Until: until, Count: Count{Calls: e.Calls}, Behind: true, Onward: e.Onward, Served: served}
 		v.RelayPort = p.RelayPort
 		if until < end && e.Until != 0 { // The relay's end is not the outage's, and may be only that of its other callers.
 			v.Until = e.Until
 		}
+		if served && (e.Erred < v.Until || until == 0 && p.Last >= e.Erred+erredFor) {
+			v.Until = e.Erred
+		}
+		v.Calls += p.untried(e.Path, v.Since, v.Until)
 		victims = append(victims, v)
 	}
 	return victims
 }
 
 // report returns an outage as it stands.
-func (l *lane) report(o *open) Outage {
+func (l *detector) report(o *open) Outage {
 	out := o.Outage
 	out.Count, out.Victims = l.Total.minus(o.Before), slices.Clone(o.Victims)
 	for _, p := range l.members(o.ID) {

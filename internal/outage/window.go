@@ -21,6 +21,7 @@ type Count struct {
 
 func (c Count) plus(d Count) Count  { return Count{c.Calls + d.Calls, c.Bad + d.Bad} }
 func (c Count) minus(d Count) Count { return Count{c.Calls - d.Calls, c.Bad - d.Bad} }
+func (c Count) halved() Count       { return Count{c.Calls / 2, c.Bad / 2} }
 func (c Count) share() float64      { return float64(c.Bad) / float64(max(c.Calls, 1)) }
 
 // A Path is one way into a service.
@@ -56,8 +57,14 @@ type Row struct {
 	Port uint16
 	// Released means that the calls went to addresses with no owner, which this service held last.
 	Released bool
-	// RejectedAt is the front or proxy at which the bad calls failed, if they did not get as far as the service.
+	// Sampled means that the calls are spans, and so show nothing of those that went unreported.
+	Sampled bool
+	// RejectedAt is the virtual IP or proxy at which the bad calls failed, if they did not get as far as the service.
 	RejectedAt string
+	// Upstream stands for the one in which that proxy found no backend, if its log shows that.
+	Upstream uint32
+	// Declined means that the bad calls are errors of a middlebox that tried no backend, and was not seen to lack one.
+	Declined bool
 
 	// Behind is set if the row is a middlebox's relay. It has the calls that went into the
 	// middlebox for this service, in order. The count is zero if no attempt to relay them was seen.
@@ -81,6 +88,8 @@ type Entry struct {
 type Signal struct {
 	// Rows are in the order of their paths.
 	Rows []Row
+	// Keys, if it has any, is beside Rows. Only a [Screen] takes such a signal, and the rows' paths then need no names.
+	Keys []PathKey
 }
 
 // A Watch says which sources were missing. Nothing records which calls a source would have reported, so one that
@@ -126,6 +135,9 @@ type Window struct {
 	// A flow is bad if it failed. Refusals has the flows into the middleboxes that lead to the service.
 	// A request is bad in Errors if it had an error, and in Slow if it was slow.
 	Flows, Refusals, Errors, Slow Signal
+	// Timed, if it has any, takes the place of Slow. It is in the order of its paths. SlowAfter is the service's setting, or 0.
+	Timed     []Timed
+	SlowAfter hop.Bar
 	Watch
 	// OpenPorts has the ports at which a flow was seen to succeed.
 	OpenPorts []uint16

@@ -32,7 +32,7 @@ func (n changingNode) engine() *Engine {
 	return New(Config{Node: n, Host: n, Now: func() time.Time { return querytest.Now }})
 }
 
-// disagreement says how a row differs from the edges of its answer. A row at a front has the failures of its edge.
+// disagreement says how a row differs from the edges of its answer. A row at a virtual IP has the failures of its edge.
 // Any other has all its pair's flows, unless it is listed for its part in such a row.
 func disagreement(a *api.EdgesAnswer, row api.Failing, changing bool) string {
 	if row.Outage != "" || row.Front && changing {
@@ -51,7 +51,7 @@ func disagreement(a *api.EdgesAnswer, row api.Failing, changing bool) string {
 	return ""
 }
 
-// A victim has its outage's counts, and a row at a front those of a later read.
+// A victim has its outage's counts, and a row at a virtual IP those of a later read.
 func TestFailingRowsCountTheAnswersOwnEdgesWhileFlowsCome(t *testing.T) {
 	paths := [][]string{{"web", "shop/vip"}, {"web", "shop/orders"}, {"web", "gw", "shop/orders"}, {"web", "lb"}, {"web", "gw", "lb"}}
 	rows := 0

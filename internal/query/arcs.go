@@ -104,6 +104,12 @@ func (b *blast) inbound(callee hop.ServiceID) *inbound {
 			in.relayers = append(in.relayers, links[i].Caller)
 		}
 	}
+	// A pooled connection may be older than the range.
+	for _, relay := range pairsInto(b.earlierRelays, callee) {
+		if !slices.Contains(in.relayers, relay.Caller()) {
+			in.relayers = append(in.relayers, relay.Caller())
+		}
+	}
 	return in
 }
 

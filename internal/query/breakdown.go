@@ -71,7 +71,7 @@ func (e *Engine) breakRequestsDown(r *reading, a *api.ExplainAnswer, by api.By, 
 	all := sumRows(rows)
 	q := join.SampleQuery{By: by, From: all.First.Start(), To: all.Last.End()}
 	for _, row := range rows {
-		way := join.LoggedWay{Client: row.Pair.Caller(), Backend: row.Pair.Callee(), Middlebox: hop.NoMiddlebox}
+		way := join.LoggedPath{Client: row.Pair.Caller(), Backend: row.Pair.Callee(), Middlebox: hop.NoMiddlebox}
 		if row.Via != "" {
 			way.Middlebox = hop.NewParty(row.Via.At(0), hop.Plain)
 		}

@@ -71,16 +71,16 @@ func (e *Engine) doubtBursts(base, r *reading, sure, doubtful *differences, done
 func (e *Engine) readCallSeries(base, r *reading, ds []difference, done func(earlier, later *reading)) {
 	var at ends
 	var pairs []shard.Pair
-	var relays []shard.Way // A gateway's own calls.
+	var relays []shard.PairPath // A gateway's own calls.
 	for _, d := range ds {
 		at.add(d.pair)
-		pairs, relays = append(pairs, d.pair), append(relays, shard.Way{Pair: d.pair, Relay: true})
+		pairs, relays = append(pairs, d.pair), append(relays, shard.PairPath{Pair: d.pair, Relay: true})
 	}
-	slices.SortFunc(relays, shard.Way.Compare)
+	slices.SortFunc(relays, shard.PairPath.Compare)
 	sides := [...]*reading{base, r}
 	e.gather(len(sides), func(i int, finish func()) {
 		q := &sides[i].question
-		p := sides[i].between(at).during(stretch{q.From, max(q.From, q.Settled)})
+		p := sides[i].between(at).during(windowInterval{q.From, max(q.From, q.Settled)})
 		if p.fleet == nil { // Regions share no series of relays.
 			p.question.Ways = relays
 		}

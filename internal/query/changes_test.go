@@ -152,6 +152,21 @@ func TestVictimsRetriesAreFailingAndNoSurge(t *testing.T) {
 	}
 }
 
+// The whole graph does not keep a pair's last window with a failure.
+func TestAChangesFailingRowHasItsLastFailureOrNone(t *testing.T) {
+	n := newShop()
+	steady(n, "cart", 600, 240, 10, 0)
+	steady(n, "cart", 240, 0, 400, 400)
+	steady(n, "web", 600, 0, 100, 0)
+	for _, f := range lastFiveMinutes {
+		for _, row := range changesOf(t, n, f).Failing {
+			if !row.LastFailed.IsZero() && !row.LastFailed.After(row.Since) {
+				t.Errorf("%s has failed since %s, and last at %s", row.Caller, row.Since, row.LastFailed)
+			}
+		}
+	}
+}
+
 func TestBurstsAtOneSteadyRateAreNoSureChange(t *testing.T) {
 	random, names := rand.New(rand.NewPCG(1, 0)), []string{"checkout"}
 	for i := range 300 {

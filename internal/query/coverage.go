@@ -28,6 +28,13 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 	if r.merged != nil {
 		return e.fleetCoverage(r)
 	}
+	c, notices := e.unlistedCoverage(r)
+	c.Windows = r.windows(notices)
+	return c
+}
+
+// unlistedCoverage is that of one cluster without its windows, and the notices in its range.
+func (e *Engine) unlistedCoverage(r *reading) (api.Coverage, []control.Notice) {
 	now, _ := e.now()
 	q := r.question
 	c := api.Coverage{
@@ -72,8 +79,7 @@ func (e *Engine) coverage(r *reading) api.Coverage {
 	c.Parking = r.parking(&w)
 	w.ofReading(r)
 	c.Warnings = append(append([]api.Warning{}, w...), summarize(notices)...)
-	c.Windows = r.windows(notices)
-	return c
+	return c, notices
 }
 
 // whyStale returns "" if the node knows that data which reaches asOf is fresh.
@@ -89,6 +95,8 @@ func (e *Engine) whyStale(view *control.View, asOf hop.Time) string {
 		return fmt.Sprintf("This node has had no news of leases or watermarks for %s; it may be cut off.", age(hop.At(now), view.Clock))
 	case view.FixedBefore > hop.At(now.Add(staleAfter)): // Nothing is fixed ahead of the clock.
 		return fmt.Sprintf("The nodes' clocks have been set back by %s or more, so this node can't tell how old its data is.", age(view.FixedBefore, hop.At(now)))
+	case view.Fleet.AllClocksAreAhead():
+		return "Every probe's clock is ahead of the nodes', so the newest calls are missing. Either may be wrong."
 	case asOf == 0:
 		return "Not every flow log has reached the shards that were read."
 	case asOf < fresh:

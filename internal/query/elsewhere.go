@@ -10,9 +10,9 @@ import (
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
-// ofFronts warns of the services asked about whose routes in the range lead to names that are not asked
-// about. Only rejected calls end at a front, so its having no callers says nothing.
-func (w *warnings) ofFronts(r *reading) {
+// ofVirtualIPs warns of the services asked about whose routes in the range lead to names that are not asked
+// about. Only rejected calls end at a virtual IP, so its having no callers says nothing.
+func (w *warnings) ofVirtualIPs(r *reading) {
 	if r.view == nil || r.empty {
 		return
 	}
@@ -36,7 +36,7 @@ func (w *warnings) ofFronts(r *reading) {
 			continue
 		}
 		if warned++; warned > namedSources {
-			w.add(api.WarnCountedElsewhere, "More of these services have calls that are counted under other names.")
+			w.add(api.WarnCountedElsewhere, "More of these services have calls that are counted under other names. Ask about each by itself to see where.")
 			return
 		}
 		if slices.Sort(names); len(names) > namedBackends {
@@ -47,8 +47,8 @@ func (w *warnings) ofFronts(r *reading) {
 	}
 }
 
-// backendsOfFronts returns, in order, the other services that the callees' ports lead to as the range ends, if those are fronts.
-func (r *reading) backendsOfFronts() (names []string) {
+// backendsOfVirtualIPs returns, in order, the other services that the callees' ports lead to as the range ends, if those are virtual IPs.
+func (r *reading) backendsOfVirtualIPs() (names []string) {
 	if r.view == nil || r.empty {
 		return nil
 	}
@@ -66,5 +66,5 @@ func (r *reading) backendsOfFronts() (names []string) {
 	return union([][]string{names})
 }
 
-// namedBackends is how many of a front's backends a warning names.
+// namedBackends is how many of a virtual IP's backends a warning names.
 const namedBackends = 8

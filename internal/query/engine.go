@@ -14,7 +14,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/count/shard"
-	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/ingest/baseline"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -47,7 +47,7 @@ type Node interface {
 	Outages(need judge.Need, done func(*judge.View))
 	Sample(q join.SampleQuery, done func(join.Samples, error))
 	// Hints calls done in place, unless q asks for witnesses.
-	Hints(q character.Question, done func(character.Verdicts))
+	Hints(q baseline.Question, done func(baseline.Verdicts))
 }
 
 // Host is what the node knows of the cluster. A *replica.Host is one.
@@ -71,23 +71,24 @@ type Config struct {
 	// Now is this machine's clock, used while the cluster's is unknown.
 	Now func() time.Time
 	// Resume runs the rest of a question once another node has answered, so that
-	// merging never holds up the lane that got the answer. If nil, it runs in place.
+	// merging never holds up the executor that got the answer. If nil, it runs in place.
 	Resume func(func())
 	// Cores, unless nil, returns how many a costly question may take now, through Resume.
 	Cores func() int
-	// Memory, unless nil, bounds the questions that have a Turn.
+	// Memory, unless nil, bounds the questions that have a Budget.
 	Memory func() platform.Memory
 }
 
 // An Engine answers questions. Its methods are safe from any goroutine, and call
 // done exactly once.
 type Engine struct {
-	cfg       Config
-	leased    leasedNames
-	highWater highWater
-	stops     *recent[*stops]
-	graphs    *recent[graph]
-	habits    *recent[lent]
+	cfg            Config
+	leased         leasedNames
+	highWater      highWater
+	stops          *recent[*stops]
+	allStops       *recent[*Share]
+	graphs         *recent[graph]
+	recentBackends *recent[lent]
 
 	// directories has the fleet's names, if this is a region.
 	directories directories
@@ -102,8 +103,8 @@ func New(cfg Config) *Engine {
 	}
 	return &Engine{
 		cfg: cfg, leased: leasedNames{index: &search.Index{}},
-		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, nil),
-		habits: newRecent[lent](maxRecentHabits, nil),
+		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, cfg.Resume),
+		recentBackends: newRecent[lent](maxRecentBackends, cfg.Resume), allStops: newRecent[*Share](maxKeptStops, cfg.Resume),
 	}
 }
 
@@ -124,8 +125,8 @@ type Filter struct {
 	// row's rate at the end of the range.
 	Match  string
 	Latest bool
-	// Turn, unless nil, bounds the question.
-	Turn *Turn
+	// Budget, unless nil, bounds the question.
+	Budget *Budget
 	RegionFilter
 	LabelFilter
 

@@ -70,15 +70,15 @@ func (e *Engine) explain(p plan, f Filter, by api.By, shares int, done func(*api
 // explainSamples gives an answer its forwards, its samples and its breakdown. With no flows between the pair, the
 // samples are of the calls that were rejected on the way, or else of the witnesses and undirected flows.
 func (e *Engine) explainSamples(r *reading, a *api.ExplainAnswer, edges []shard.Edge, q join.SampleQuery, limit, shares int, done func(warnings)) {
-	var fronts ends
+	var virtualIPs ends
 	for i := 0; i < len(r.rejected) && len(edges)+len(a.Relays) == 0; i++ {
-		if at := frontOf(&r.rejected[i]); r.question.AsksCaller(at.Caller()) {
-			fronts.add(at)
+		if at := virtualIPOf(&r.rejected[i]); r.question.AsksCaller(at.Caller()) {
+			virtualIPs.add(at)
 		}
 	}
-	first, rejected := r.plan, len(fronts.callees) > 0
+	first, rejected := r.plan, len(virtualIPs.callees) > 0
 	if rejected {
-		first = r.between(fronts)
+		first = r.between(virtualIPs)
 	}
 	first.question.Kind = shard.Sources
 	q.Uncounted = !rejected && len(edges)+len(a.Relays) == 0 && len(r.unmatchedCallers()) > 0
@@ -123,7 +123,7 @@ func (e *Engine) readSources(r *reading, p plan, rejected bool, done func(*readi
 		}
 		finder, starts := r.newTargetFinder(), map[hop.Window]bool{}
 		for _, h := range hops {
-			for _, period := range finder.periodsOf(doorOf(h)) {
+			for _, period := range finder.periodsOf(endpointOf(h)) {
 				starts[period.from] = true
 			}
 		}
@@ -134,23 +134,23 @@ func (e *Engine) readSources(r *reading, p plan, rejected bool, done func(*readi
 		var pieces []plan
 		cuts := append(slices.Sorted(maps.Keys(starts)), p.question.To)
 		for i, to := range cuts[1:] {
-			pieces = append(pieces, p.during(stretch{cuts[i], to}))
+			pieces = append(pieces, p.during(windowInterval{cuts[i], to}))
 		}
 		e.readMore(r, pieces, func(cut *reading) { done(sources, r.meantForCallees(cut.hops())) })
 	})
 }
 
-func doorOf(h shard.Hop) collapse.Door {
-	return collapse.Door{Party: h.Key.Callee(), Port: h.Key.Port()}
+func endpointOf(h shard.Hop) collapse.Endpoint {
+	return collapse.Endpoint{Party: h.Key.Callee(), Port: h.Key.Port()}
 }
 
 // meantForCallees leaves out the hops into ports that, in their time, led only to other services.
 func (r *reading) meantForCallees(hops []shard.Hop) []shard.Hop {
 	finder := r.newTargetFinder()
 	return slices.DeleteFunc(slices.Clone(hops), func(h shard.Hop) bool {
-		periods := finder.periodsOf(doorOf(h))
-		return (h.Via == "" || len(periods) > 0) && !slices.ContainsFunc(periods, func(p targetPeriod) bool {
-			return p.from <= h.Last && h.First < p.to && slices.ContainsFunc(p.joined().courses, r.asksAbout)
+		periods := finder.periodsOf(endpointOf(h))
+		return (h.Via == "" || len(periods) > 0) && !slices.ContainsFunc(periods, func(p targetInterval) bool {
+			return p.from <= h.Last && h.First < p.to && slices.ContainsFunc(p.joined().intendedPaths, r.asksAbout)
 		})
 	})
 }

@@ -16,7 +16,7 @@ func TestARejectedOnlyCallerIsExplainedByItsRejectedCalls(t *testing.T) {
 	lead(n, "shop/vip", 81, "shop/search")
 	for _, port := range []uint16{80, 81} {
 		on(port, n.Add(0, ago(200), 10, "web", "shop/vip")).Fail(10)
-		key := hop.NewKey(hop.NewParty(n.ID("web"), hop.Plain), hop.NewParty(n.ID("shop/vip"), hop.Front), port)
+		key := hop.NewKey(hop.NewParty(n.ID("web"), hop.Plain), hop.NewParty(n.ID("shop/vip"), hop.VirtualIP), port)
 		n.Raw.Flows = append(n.Raw.Flows, join.Sample{Hop: key, Flow: wire.Flow{Time: int64(ago(200)), DstPort: port, Failed: true}})
 	}
 	n.Parts[1].Rows, n.Parts[0].Rows = n.Parts[0].Rows[2:], n.Parts[0].Rows[:2]

@@ -2,10 +2,12 @@ package query
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/outage"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -113,4 +115,25 @@ func TestARangeThatHasJustEndedHasNoLaterFailures(t *testing.T) {
 		t.Errorf("a range with 10 failures lately had %d", ended)
 	}
 	want(t, lately(Range{Since: 5 * time.Minute}), "20")
+}
+
+func TestARelaysFailuresBetweenTwoOfItsOutagesHaveARow(t *testing.T) {
+	n := querytest.New(1, "gateway")
+	n.Lease(api.Event{Kind: api.Acquire, Time: ago(7200).UTC(), Address: netip.MustParseAddr("10.1.0.1"), Workload: "lb-1", Service: "lb", Role: api.RoleProxy})
+	for seconds, failed := range map[int]int64{300: 50, 290: 12, 260: 50} {
+		relay := n.Add(0, ago(seconds), 150, "gateway", "lb")
+		relay.Relay = true
+		relay.Fail(failed)
+	}
+	stint := func(from, to int) outage.Victim {
+		return outage.Victim{Path: outage.Path{Caller: "gateway", Relay: true}, Since: ago(from).Window(), Until: ago(to).Window(), Count: outage.Count{Calls: 150, Bad: 50}}
+	}
+	n.Records = []outage.Record{{Service: "lb", Outage: outage.Outage{
+		Since: ago(300).Window(), Until: ago(250).Window(), Ending: outage.Recovered, Victims: []outage.Victim{stint(300, 290), stint(260, 250)},
+	}}}
+	var rows []string
+	for _, f := range edgesOf(t, n, Filter{Callee: "lb", Range: Range{To: ago(280).UTC(), Since: 10 * time.Second}}).Failing {
+		rows = append(rows, fmt.Sprint(f.Caller, " ", f.Failed, " ", f.Inconclusive))
+	}
+	want(t, rows, "[gateway 12 true]")
 }

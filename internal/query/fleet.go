@@ -61,6 +61,10 @@ type directory struct {
 	mu sync.Mutex // It makes its holder the table's writer.
 	// graphs is by RegionFilter.Region.
 	graphs map[string]*recent[graph]
+	// Questions that are asked before walkUntil use the kept stops.
+	stops      *recent[*keptStops]
+	handedOver *recent[*reading]
+	walkUntil  atomic.Int64
 }
 
 func (d *directory) learn(profiles ...lease.Profile) []hop.ServiceID {
@@ -73,13 +77,14 @@ func (d *directory) id(name string) hop.ServiceID { return d.learn(lease.Profile
 
 type directories struct{ current atomic.Pointer[directory] }
 
-func (all *directories) get() *directory {
+func (all *directories) get(spawn func(func())) *directory {
 	for {
 		d := all.current.Load()
 		if d != nil && d.table.Names().Len() < maxDirectoryNames {
 			return d
 		}
 		next := &directory{table: lease.NewTable(nil, ""), graphs: map[string]*recent[graph]{}}
+		next.stops, next.handedOver = newKeptStops(spawn), newRecent[*reading](maxHandedOver, spawn)
 		if d != nil {
 			next.epoch = d.epoch + 1
 		}
@@ -96,7 +101,7 @@ func (e *Engine) graphsOf(p *plan) *recent[graph] {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.graphs[f.only] == nil {
-		f.graphs[f.only] = newRecent[graph](maxRecentGraphs, nil)
+		f.graphs[f.only] = newRecent[graph](maxRecentGraphs, e.cfg.Resume)
 	}
 	return f.graphs[f.only]
 }
@@ -134,7 +139,7 @@ func isRegional(view *control.View) bool { return view != nil && view.Regions.Na
 
 // planFleet makes p a plan about the fleet.
 func (e *Engine) planFleet(p *plan, f Filter) {
-	d := e.directories.get()
+	d := e.directories.get(e.cfg.Resume)
 	p.fleet = &fleetPlan{
 		directory: d, view: p.view, only: f.Region, latest: f.Latest,
 		callers: d.askedEnd(f.Caller, f.CallerRegion, f.CallerLabels), callees: d.askedEnd(f.Callee, f.CalleeRegion, f.CalleeLabels),
@@ -249,9 +254,9 @@ func (e *Engine) askRegions(p *plan, req *Request, done func([]reply)) {
 		case r.Problem != "":
 			finish()
 		case r.Name == p.view.Regions.Name:
-			e.shareAt(p.fleet.view, req, p.turn, take)
+			e.shareAt(p.fleet.view, req, p.budget, take)
 		default:
-			e.cfg.Fleet.Ask(r.Name, req, func() bool { return p.turn.over() != nil }, take)
+			e.cfg.Fleet.Ask(r.Name, req, func() bool { return p.budget.over() != nil }, take)
 		}
 	}, func() { done(replies) })
 }
@@ -279,6 +284,7 @@ func (e *Engine) readFleet(p plan, done func(*reading)) {
 		return
 	}
 	req := p.request()
+	req.Unwalked = p.walksItself()
 	e.askRegions(&p, req, func(replies []reply) {
 		if p.widen(replies) || p.lowerFinal(replies) {
 			e.readFleet(p, done)
@@ -288,7 +294,17 @@ func (e *Engine) readFleet(p plan, done func(*reading)) {
 		if req.Ending {
 			r.ending = r.mergeEnding(replies)
 		}
-		done(r)
+		if !req.Unwalked {
+			done(r)
+			return
+		}
+		e.walkKept(r, func(walked bool) {
+			if p.regionsWalk = !walked; walked {
+				done(r)
+			} else {
+				e.readFleet(p, done)
+			}
+		})
 	})
 }
 

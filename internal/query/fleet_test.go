@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/query/querytest"
@@ -109,6 +111,36 @@ func TestAPeersRestoreIsWarnedOfBeforeItHasBeenLogged(t *testing.T) {
 	a := f.edges(t, Filter{Range: Range{From: ago(10).UTC()}})
 	warned := slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return strings.Contains(w.Message, "region west has been restored") })
 	want(t, []any{querytest.Now.Sub(a.FinalBefore), warned}, "[5m0s true]")
+}
+
+// breaking is a node whose logs have a reply that broke off.
+type breaking struct{ *querytest.Node }
+
+func (n breaking) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	n.Node.ReadShard(i, q, func(p shard.Part, err error) {
+		if p.Logged, p.Interrupted = true, true; q.Records == collapse.Requests {
+			p.Graded = []shard.Edge{{Target: collapse.GradeTarget(hop.Interrupted), Counts: shard.Counts{Total: hop.Count{Flows: 1}.In(q.From)}}}
+		}
+		done(p, err)
+	})
+}
+
+type breakingWest struct{ *twoRegions }
+
+func (f breakingWest) Ask(_ string, request *Request, _ func() bool, done func(*Share, error)) {
+	New(Config{Node: breaking{f.west}, Host: f.west}).Share(request, nil, done)
+}
+
+func TestAnAllClearWarnsOfAnotherRegionsRepliesThatBrokeOff(t *testing.T) {
+	f := newTwoRegions()
+	e := New(Config{Node: f.east, Host: f.east, Fleet: breakingWest{f}})
+	failing := ask(t, func(done func(*api.FailingAnswer, *api.Error)) { e.Failing(Filter{}, done) })
+	outages := ask(t, func(done func(*api.OutagesAnswer, *api.Error)) { e.Outages(OutageFilter{}, done) })
+	for _, all := range [][]api.Warning{failing.Warnings, outages.Warnings} {
+		if !slices.ContainsFunc(all, func(w api.Warning) bool { return w.Code == api.WarnInterrupted }) {
+			t.Errorf("the warnings are %v", all)
+		}
+	}
 }
 
 // slipping is a node whose first shard is read from an older replica each time.

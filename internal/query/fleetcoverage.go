@@ -50,8 +50,9 @@ func (e *Engine) fleetCoverage(r *reading) api.Coverage {
 	slices.SortFunc(c.Regions, func(a, b api.RegionCoverage) int { return cmp.Compare(a.Name, b.Name) })
 	regional := regionalWarnings(r.merged.replies, func(s *Share) []api.Warning { return s.Coverage.Warnings })
 	// Shares that were fresh have travelled since. A stale one has said why, but not whether this node is behind too.
-	asOf := cmp.Or(r.asOf, hop.Forever)
-	if stale {
+	// Nothing else speaks for the shares of later rounds, or for the kept stops.
+	asOf := r.asOf
+	if stale || c.Partial && asOf == 0 {
 		asOf = hop.Forever
 	}
 	if why := e.whyStale(r.view, asOf); why != "" && !slices.ContainsFunc(regional, func(said api.Warning) bool { return strings.HasSuffix(said.Message, why) }) {

@@ -13,16 +13,23 @@ import (
 
 // Only its own region knows where a middlebox relays to. This file keeps the callers who go that way from being missed.
 
-// A SharedHandover says that a region's middlebox From has relayed to another region's, To.
-type SharedHandover struct{ From, To hop.ServiceID }
+// A SharedHandover says that a region's middlebox From has relayed to another region's, To. Routed means that a route of From
+// leads to a middlebox of that name. Otherwise From is a proxy, which its own relays may lead there.
+type SharedHandover struct {
+	From, To hop.ServiceID
+	Routed   bool
+}
 
 // A handover is such a relay, and the region that it went to.
 type handover struct {
 	relay placedPair
 	into  string
+	// narrow is the end with fewer edges through it. Many routes may leave a middlebox, but one that is followed by its relays has one backend.
+	narrow hop.ServiceID
 }
 
-// addHandovers adds those into the middleboxes whose stops the share has.
+// addHandovers adds those into the middleboxes whose stops the share has. It leaves out the relays that no edge
+// can have been followed along, as most ghosts are.
 func (s *sharer) addHandovers(r *reading, done func(*reading)) {
 	var far []hop.ServiceID
 	for i := range s.share.Stops {
@@ -31,19 +38,38 @@ func (s *sharer) addHandovers(r *reading, done func(*reading)) {
 		}
 	}
 	s.readEachStops(r, far, func(found []*stops) {
-		for _, to := range found {
-			for _, from := range to.relayers {
-				s.share.Handovers = append(s.share.Handovers, SharedHandover{s.use(from), to.at})
-			}
-		}
+		s.addHandoversTo(r, found)
 		done(r)
 	})
+}
+
+func (s *sharer) addHandoversTo(r *reading, far []*stops) {
+	for _, to := range far {
+		if len(to.relayers) == 0 {
+			continue
+		}
+		namesakes, _ := s.servicesNamed(&r.plan, s.place(&r.plan, to.at).Service)
+		routers := r.table.Routers(namesakes)
+		for _, from := range to.relayers {
+			if routed := slices.Contains(routers, from); routed || r.table.HasBeenProxy(from) {
+				s.share.Handovers = append(s.share.Handovers, SharedHandover{s.use(from), to.at, routed})
+			}
+		}
+	}
+}
+
+func (t *translation) handover(h SharedHandover) handover {
+	narrow := h.From
+	if h.Routed {
+		narrow = h.To
+	}
+	return handover{placedPair{shard.NewPair(t.id(h.From), t.id(h.To)), t.regions.Get(h.From)}, t.regions.Get(h.To), t.id(narrow)}
 }
 
 func (r *reading) takeHandovers(share *Share, t *translation) {
 	for _, h := range share.Handovers {
 		if all := r.fleet.handovers; all != nil {
-			*all = append(*all, handover{placedPair{shard.NewPair(t.id(h.From), t.id(h.To)), t.regions.Get(h.From)}, t.regions.Get(h.To)})
+			*all = append(*all, t.handover(h))
 		}
 	}
 }
@@ -51,13 +77,12 @@ func (r *reading) takeHandovers(share *Share, t *translation) {
 // findFleetStops is findStops for the fleet. A route to a middlebox that several regions have is followed to its own
 // region's. If the relays went to another's, which leads to the callee, that route's callers may have stopped there.
 func (e *Engine) findFleetStops(r *reading, done func([]*stops)) {
-	var handovers []handover
-	f := *r.fleet
+	handovers, f := slices.Clip(r.merged.handovers), *r.fleet
 	f.handovers, r.fleet = &handovers, &f
 	e.joinFindings(r, func(found []*stops) {
 		var into ends
 		for _, h := range handovers {
-			into.callees = append(into.callees, h.relay.Callee())
+			into.callees = append(into.callees, h.narrow)
 		}
 		if len(handovers) == 0 {
 			done(found)
@@ -65,16 +90,38 @@ func (e *Engine) findFleetStops(r *reading, done func([]*stops)) {
 		}
 		p := r.unfiltered().between(into)
 		p.judged = false
-		e.read(p, func(more *reading) {
+		e.readHandedOver(p, len(r.merged.handovers) > 0, func(more *reading) {
 			r.include(more.asOf, more.missing)
 			r.names = r.names.Again()
-			for _, s := range found {
-				callers, settled := r.handedTo(s.at, handovers, more.merged.crossings)
-				s.callers, s.settled = newServiceSet(r.names, s.callers.ids, callers), union([][]hop.ServiceID{s.settled, settled})
+			for i, s := range found {
+				if !slices.ContainsFunc(handovers, func(h handover) bool { return h.relay.Callee() == s.at }) {
+					continue
+				}
+				if callers, settled := r.handedTo(s.at, handovers, more.merged.crossings); len(callers) > 0 {
+					found[i] = new(*s)
+					found[i].names, found[i].callers, found[i].settled = r.names, newServiceSet(r.names, s.callers.ids, callers), union([][]hop.ServiceID{s.settled, settled})
+				}
 			}
 			done(found)
 		})
 	})
+}
+
+// readHandedOver reads the edges through the narrow ends of some handovers. Walks of the kept stops mostly find the same, so they share them.
+func (e *Engine) readHandedOver(p plan, shared bool, done func(*reading)) {
+	if !shared {
+		e.read(p, done)
+		return
+	}
+	p.fleet.handedOver.getAhead(e, p, func(p plan) loader[*reading] {
+		return func(loaded func(*reading, bool)) {
+			p.budget = p.budget.forAll()
+			e.read(p, func(r *reading) {
+				p.budget.End()
+				loaded(&reading{plan: plan{merged: &merger{crossings: r.merged.crossings}}, asOf: r.asOf, missing: r.missing}, r.missing == nil)
+			})
+		}
+	}, done)
 }
 
 // handedTo returns the asked callers who were followed to a middlebox in one region, by a relay that went to another. It
@@ -117,7 +164,7 @@ func (s *sharer) warnIfAlone(r *reading, done func()) {
 			regions = append(regions, at.Region)
 		}
 	}
-	far := slices.DeleteFunc(slices.Collect(r.table.MiddleboxRoutes(q.To-1).Middleboxes()), func(m hop.ServiceID) bool {
+	far := slices.DeleteFunc(r.middleboxes(), func(m hop.ServiceID) bool {
 		return q.AsksCallee(m) || !slices.Contains(regions, s.place(&r.plan, m).Region)
 	})
 	if len(far) == 0 {

@@ -17,7 +17,7 @@ func (s *sharer) addLogs(l *logs) {
 	}
 	var all shard.Part
 	for i := range l.parts {
-		all.Join(&shard.Part{Late: l.parts[i].Late, Earlier: l.parts[i].Earlier, Unserved: l.parts[i].Unserved})
+		all.Join(&shard.Part{Late: l.parts[i].Late, Earlier: l.parts[i].Earlier, Unserved: l.parts[i].Unserved, Graded: l.parts[i].Graded, Usual: l.parts[i].Usual})
 	}
 	all.Edges, all.Relays = slices.Clone(l.edges), slices.Clone(l.relays)
 	s.share.Logs = s.encode(&all)
@@ -49,7 +49,7 @@ func (r *reading) takeLogs(share *Share, t *translation) error {
 	}
 	part, err := shard.DecodePart(share.Logs)
 	if err == nil {
-		err = r.turn.take(&part, &shard.Part{})
+		err = r.budget.take(&part, &shard.Part{})
 	}
 	if err != nil {
 		return err

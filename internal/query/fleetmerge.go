@@ -29,6 +29,12 @@ type merger struct {
 	// routed means that those have been read.
 	routed    bool
 	witnesses witnesses
+	// If the regions have left the stops to the asker, relayers are where its walk begins. It finds walked and handovers.
+	relayers  []placedID
+	walked    []*stops
+	handovers []handover
+	// incidentIDs is nil until readFarIncidents.
+	incidentIDs map[recordKey]string
 	// entering has those of the witnesses' callers that are known to have counted flows into their callees' regions.
 	entering map[foreignCaller]bool
 
@@ -73,7 +79,7 @@ type crossing struct {
 	onward string
 	placing
 	// counted is the edge's way in the ids of the share that from translates.
-	counted shard.Way
+	counted shard.PairPath
 	from    *translation
 }
 
@@ -108,6 +114,8 @@ func (t *translation) id(s hop.ServiceID) hop.ServiceID {
 	return t.ids.Get(s)
 }
 
+func (t *translation) placed(s hop.ServiceID) placedID { return placedID{t.id(s), t.regions.Get(s)} }
+
 func (t *translation) all(ids []hop.ServiceID) []hop.ServiceID {
 	translated := make([]hop.ServiceID, len(ids))
 	for i, s := range ids {
@@ -123,7 +131,7 @@ func (p plan) merge(replies []reply) *reading {
 	view := *p.view
 	view.WatchedSpans, view.WatchingFrom = nil, hop.Forever
 	p.view, p.merged, p.judged, p.ending = &view, m, false, nil
-	r := &reading{plan: p, asOf: hop.Forever, beyondFronts: uncountedCalls{}}
+	r := &reading{plan: p, asOf: hop.Forever, beyondVirtualIPs: uncountedCalls{}}
 	q := &r.question
 	from, to, recent := q.To, q.To, hop.Window(0)
 	var callers, callees [][]hop.ServiceID
@@ -157,7 +165,7 @@ func (p plan) merge(replies []reply) *reading {
 		r.resolveEnds(union(callers), union(callees))
 	}
 	r.mergeLogs()
-	r.miss(cmp.Or(p.turn.over(), lacking(replies)))
+	r.miss(cmp.Or(p.budget.over(), lacking(replies)))
 	r.placeMarks()
 	return r
 }
@@ -174,7 +182,7 @@ func (r *reading) take(share *Share, t *translation) error {
 	if share.Part != nil {
 		part, err := shard.DecodePart(share.Part)
 		if err == nil {
-			err = r.turn.take(&part, &shard.Part{})
+			err = r.budget.take(&part, &shard.Part{})
 		}
 		if q := &r.question; err == nil && q.Kind == shard.Series && (len(part.Points) != q.Points() || len(part.PairPoints) != q.Points()*len(q.Pairs)) {
 			err = fmt.Errorf("its series has %d points, not %d", len(part.Points), q.Points())
@@ -231,7 +239,11 @@ func (t *translation) split(part *shard.Part) (cells cellSet) {
 }
 
 func (m *merger) addCrossings(edges []shard.Edge, t *translation) {
-	to := shard.Renaming(t.id)
+	to, relays := shard.Renaming(t.id), 0
+	for n := range edges {
+		relays += edges[n].Via.Len()
+	}
+	m.crossings = slices.Grow(m.crossings, relays)
 	for n := range edges {
 		for i := range edges[n].Via.Len() {
 			edge := edges[n]
@@ -369,13 +381,12 @@ func (g *graph) withRegions(changes []api.Change, base *graph) []api.Change {
 // regionsOfHop is regionsOf for a hop, in any roles. Hops are not confirmed or unconfirmed.
 func (m *merger) regionsOfHop(h *hopRow) []api.RegionFlows {
 	return m.regionsOf(func(in *cell, add func(string, hop.Count, bool)) {
-		for callee := range hop.Front + 1 {
-			if party := hop.NewParty(h.pair.Callee(), callee); party.KeepsPort() || h.port == 0 {
-				for caller := range hop.Front {
-					key := hop.NewKey(hop.NewParty(h.pair.Caller(), caller), party, h.port)
-					for i := sort.Search(len(in.Hops), func(i int) bool { return in.Hops[i].Key >= key }); i < len(in.Hops) && in.Hops[i].Key == key; i++ {
-						add(in.callee, in.Hops[i].Count, true)
-					}
+		hops := in.Hops
+		for role := range hop.VirtualIP + 1 { // The keys rise with the callee's role, and the caller's roles are side by side.
+			if callee := hop.NewParty(h.pair.Callee(), role); len(hops) > 0 && hops[0].Key.Callee() <= callee && (callee.KeepsPort() || h.port == 0) {
+				first, last := hop.NewKey(hop.NewParty(h.pair.Caller(), hop.Plain), callee, h.port), hop.NewKey(hop.NewParty(h.pair.Caller(), hop.VirtualIP-1), callee, h.port)
+				for hops = hops[sort.Search(len(hops), func(i int) bool { return hops[i].Key >= first }):]; len(hops) > 0 && hops[0].Key <= last; hops = hops[1:] {
+					add(in.callee, hops[0].Count, true)
 				}
 			}
 		}

@@ -26,7 +26,7 @@ func (p *plan) arrivingWays() (ways [][]Place) {
 }
 
 // way is false unless this region has an id for each place.
-func (s *sharer) way(p *plan, places []Place) (shard.Way, bool) {
+func (s *sharer) way(p *plan, places []Place) (shard.PairPath, bool) {
 	ids, last := make([]hop.ServiceID, len(places)), len(places)-1
 	for i, at := range places {
 		id, known := hop.Unattributed, true
@@ -34,25 +34,25 @@ func (s *sharer) way(p *plan, places []Place) (shard.Way, bool) {
 			id, known = p.table.Service(s.regions.StoredName(at.Region, at.Service))
 		}
 		if ids[i] = id; !known {
-			return shard.Way{}, false
+			return shard.PairPath{}, false
 		}
 	}
 	if last < 1 {
-		return shard.Way{}, false
+		return shard.PairPath{}, false
 	}
-	return shard.Way{Pair: shard.NewPair(ids[0], ids[last]), Via: collapse.NewVia(ids[1:last]...)}, true
+	return shard.PairPath{Pair: shard.NewPair(ids[0], ids[last]), Via: collapse.NewVia(ids[1:last]...)}, true
 }
 
 // addArriving adds the series of the request's arriving edges to a sum. The labels of r then cover them.
 func (s *sharer) addArriving(p plan, r *reading, sum *shard.Part, done func()) {
-	n, rows := len(sum.Points), map[shard.Way]int{}
+	n, rows := len(sum.Points), map[shard.PairPath]int{}
 	for _, places := range s.req.Arriving {
 		if way, known := s.way(&p, places); known {
 			rows[way] = slices.Index(s.req.Pairs, [2]string{places[0].Service, places[len(places)-1].Service})
 		}
 	}
 	var plans []plan
-	for ways := range slices.Chunk(slices.SortedFunc(maps.Keys(rows), shard.Way.Compare), max(1, shard.MaxSeriesCells/max(1, n))) {
+	for ways := range slices.Chunk(slices.SortedFunc(maps.Keys(rows), shard.PairPath.Compare), max(1, shard.MaxSeriesCells/max(1, n))) {
 		var at ends
 		for _, way := range ways {
 			at.add(way.Pair)

@@ -9,6 +9,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // A region sees only its own middleboxes relay. This file joins the regions' findings, and adds what none
@@ -41,7 +42,15 @@ type placedStops struct {
 	clients                clients
 }
 
+func (t *translation) stops(s *SharedStops) (placedStops, error) {
+	stopped := placedStops{t.id(s.At), t.regions.Get(s.At), t.all(s.Callers), t.all(s.Settled), t.all(s.Late), uncountedCalls{}, t.clients(s)}
+	return stopped, t.addUncounted(stopped.uncounted, s.Uncounted)
+}
+
 func (t *translation) addUncounted(calls uncountedCalls, encoded []byte) error {
+	if len(encoded) == 0 {
+		return nil
+	}
 	part, err := shard.DecodePart(encoded)
 	part.Rename(t.id)
 	(&reading{parts: []shard.Part{part}}).eachUnmatched(func(e *shard.Edge, reason api.Possibility) { calls.add(callOf(e, reason), e.Total) })
@@ -50,12 +59,15 @@ func (t *translation) addUncounted(calls uncountedCalls, encoded []byte) error {
 
 func (r *reading) takeFindings(share *Share, t *translation) error {
 	m, v := r.merged, share.Findings
-	for _, s := range share.Stops {
-		stopped := placedStops{t.id(s.At), t.regions.Get(s.At), t.all(s.Callers), t.all(s.Settled), t.all(s.Late), uncountedCalls{}, t.clients(&s)}
-		if err := t.addUncounted(stopped.uncounted, s.Uncounted); err != nil {
+	for i := range share.Stops {
+		stopped, err := t.stops(&share.Stops[i])
+		if err != nil {
 			return err
 		}
 		m.stops = append(m.stops, stopped)
+	}
+	for _, s := range share.Relayers {
+		m.relayers = append(m.relayers, t.placed(s))
 	}
 	if v == nil {
 		return nil
@@ -73,12 +85,12 @@ func (r *reading) takeFindings(share *Share, t *translation) error {
 	if r.rejected = slices.Concat(r.rejected, rejected.Edges, rejected.Relays); slices.ContainsFunc(r.rejected, func(e shard.Edge) bool { return e.Via == "" }) {
 		r.rejected, err = nil, errors.New("a rejected call lacks its front")
 	}
-	return cmp.Or(err, t.addUncounted(r.beyondFronts, v.BeyondFronts))
+	return cmp.Or(err, t.addUncounted(r.beyondVirtualIPs, v.BeyondFronts))
 }
 
 // joinFindings reads, in one round, what the stops and the edges lack of other regions.
 func (e *Engine) joinFindings(r *reading, done func([]*stops)) {
-	tasks := []func(*reading, func(use func())){e.readFarStops, e.readFarRoutes, e.readFarRelays, e.readFarWitnesses, e.readFarVictims}
+	tasks := []func(*reading, func(use func())){e.readFarStops, e.readFarRoutes, e.readFarRelays, e.readFarWitnesses, e.readFarVictims, e.readFarIncidents}
 	if !r.merged.judged {
 		tasks = nil
 	}
@@ -136,21 +148,32 @@ func (r *reading) joinStops() (found []*stops) {
 		byName[s.at] = append(byName[s.at], s)
 	}
 	for _, at := range slices.Sorted(maps.Keys(byName)) {
-		joined := &stops{at: at, names: r.names, uncounted: uncountedCalls{}, clients: clients{}}
-		var callers, settled [][]hop.ServiceID
-		for _, s := range byName[at] {
-			callers, settled, r.late = append(callers, s.callers), append(settled, s.settled), append(r.late, s.late...)
-			for pair, ended := range s.clients {
-				joined.clients.add(pair, ended)
-			}
-			for c, total := range s.uncounted {
-				joined.uncounted.add(c, total)
-			}
-		}
-		joined.callers, joined.settled = newServiceSet(r.names, callers...), union(settled)
-		found = append(found, joined)
+		found = append(found, sumStops(r.names, byName[at]))
 	}
+	// Those at the callee itself are its edges.
+	found = slices.DeleteFunc(append(found, r.merged.walked...), func(s *stops) bool { return s.at == r.question.Callee && r.fleet.callees.Region == "" })
+	for _, s := range found {
+		r.late = append(r.late, s.late...)
+	}
+	r.noteWalk(found)
 	return found
+}
+
+// sumStops joins some that have one name.
+func sumStops(names lease.Names, all []placedStops) *stops {
+	joined := &stops{at: all[0].at, names: names, uncounted: uncountedCalls{}, clients: clients{}}
+	var callers, settled [][]hop.ServiceID
+	for _, s := range all {
+		callers, settled, joined.late = append(callers, s.callers), append(settled, s.settled), append(joined.late, s.late...)
+		for pair, ended := range s.clients {
+			joined.clients.add(pair, ended)
+		}
+		for c, total := range s.uncounted {
+			joined.uncounted.add(c, total)
+		}
+	}
+	joined.callers, joined.settled = newServiceSet(names, callers...), union(settled)
+	return joined
 }
 
 // dropStoppedElsewhere drops the witnesses that a proxy's own region has followed past it, if another region has counted

@@ -114,12 +114,14 @@ func (r *reading) addFarVictims(found farVictims) {
 
 // addBehind answers Request.Behind. One read finds the middleboxes that had callers here, and then each time is read once.
 func (s *sharer) addBehind(p plan, done func(*reading)) {
-	r, boxes, all := &reading{plan: p, asOf: p.view.Clock}, map[int]hop.ServiceID{}, stretch{hop.Forever.Window(), 0}
-	timeOf := func(relay *BrokenRelay) stretch { return stretch{relay.Since, cmp.Or(relay.Until, p.now.Window()+1)} }
+	r, boxes, all := &reading{plan: p, asOf: p.view.Clock}, map[int]hop.ServiceID{}, windowInterval{hop.Forever.Window(), 0}
+	timeOf := func(relay *BrokenRelay) windowInterval {
+		return windowInterval{relay.Since, cmp.Or(relay.Until, p.now.Window()+1)}
+	}
 	for i := range s.req.Behind {
 		relay := &s.req.Behind[i]
 		if id, known := p.idOf(s.regions.StoredName(relay.Box.Region, relay.Box.Service)); known && relay.CountedBy != s.regions.Name && 0 <= relay.Since && relay.Since < timeOf(relay).to {
-			boxes[i], all = id, stretch{min(all.from, relay.Since), min(max(all.to, timeOf(relay).to), lastTime.Window())}
+			boxes[i], all = id, windowInterval{min(all.from, relay.Since), min(max(all.to, timeOf(relay).to), lastTime.Window())}
 		}
 	}
 	if s.share.Behind = make([]SharedBehind, len(s.req.Behind)); len(boxes) == 0 || all.from >= all.to {
@@ -131,7 +133,7 @@ func (s *sharer) addBehind(p plan, done func(*reading)) {
 	wide.question.Recent = 0
 	wide.useNames(wide.names)
 	s.readMore(r, []plan{wide}, func(seen *reading) {
-		edges, byTime, times := seen.edges(nil), map[stretch][]int{}, []stretch{}
+		edges, byTime, times := seen.edges(nil), map[windowInterval][]int{}, []windowInterval{}
 		for _, i := range slices.Sorted(maps.Keys(boxes)) {
 			if relay := &s.req.Behind[i]; len(s.behind(seen, edges, boxes[i], relay)) > 0 {
 				byTime[timeOf(relay)], times = append(byTime[timeOf(relay)], i), append(times, timeOf(relay))
@@ -174,7 +176,7 @@ func (s *sharer) behind(r *reading, edges []shard.Edge, box hop.ServiceID, relay
 			}
 		}
 		end := s.place(&r.plan, e.Pair.Callee()).Service
-		if len(stops[1]) == 0 && r.isFront(e.Pair.Callee()) && slices.ContainsFunc(r.table.Backends(e.Pair.Callee(), e.First.Start(), e.Last.End()),
+		if len(stops[1]) == 0 && r.isVirtualIP(e.Pair.Callee()) && slices.ContainsFunc(r.table.Backends(e.Pair.Callee(), e.First.Start(), e.Last.End()),
 			func(backend hop.ServiceID) bool { return s.place(&r.plan, backend).Service == relay.To }) {
 			end = relay.To
 		}

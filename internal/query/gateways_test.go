@@ -52,3 +52,13 @@ func TestAGatewaysOwnCallIsInTheRadiusByEveryPath(t *testing.T) {
 		})
 	}
 }
+
+func TestAPossibleCallerIsInEveryRadiusThoughItsRelayIsOlderThanTheRange(t *testing.T) {
+	n := newShop()
+	giveRole(n, "lb", api.RoleProxy)
+	n.Add(0, ago(200), 10, "cart", "checkout")
+	n.Add(0, ago(200), 10, "web", "lb").Unresolved = true
+	relayed(n, 900, 10, "lb", "cart")
+	want(t, showPaths(blastOf(t, n, Filter{Callee: "cart"}).Doubtful), "[web>cart:possible]")
+	want(t, showPaths(blastOf(t, n, Filter{Callee: "checkout"}).Doubtful), "[web>cart>checkout:possible]")
+}

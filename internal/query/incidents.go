@@ -49,7 +49,7 @@ func familyOf(o *outage.Ranked) byte {
 		return 'c'
 	case o.Kind == outage.Slow:
 		return 's'
-	case o.Excuse != outage.NoExcuse:
+	case o.Excuse != outage.NoExcuse && o.Excuse != outage.LateRelays: // That one comes later, and changes no id.
 		return 'u'
 	}
 	return 'f'
@@ -176,6 +176,8 @@ func (in *incident) lead() (kind outage.Kind, sum outage.Count) {
 type victim struct {
 	outage.Victim
 	requests outage.Count
+	// apart means that it is behind a relay which has failed for over a minute after the caller's own calls recovered.
+	apart bool
 }
 
 // judged returns the counts of the signal in which more of its calls went wrong.
@@ -187,12 +189,16 @@ func (v *victim) judged() (c outage.Count, byRequests bool) {
 }
 
 // victimsOf joins the victims of some records by path and overlapping time.
-func victimsOf(records []*outage.Ranked) (joined []victim) {
+func victimsOf(records []*outage.Ranked, now hop.Time) (joined []victim) {
 	var all []victim
+	ownEnds := map[outage.Path]hop.Window{}
 	for _, o := range records {
 		for _, v := range o.Victims {
 			if o.Role == hop.Plain || v.Behind { // Only a middlebox's ports lead to different services.
 				v.RelayPort = 0
+			}
+			if !v.Behind {
+				ownEnds[v.Path] = max(ownEnds[v.Path], cmp.Or(v.Until, hop.Forever.Window()))
 			}
 			if all = append(all, victim{Victim: v}); o.Kind == outage.Errors || o.Kind == outage.Slow {
 				last := &all[len(all)-1]
@@ -200,9 +206,15 @@ func victimsOf(records []*outage.Ranked) (joined []victim) {
 			}
 		}
 	}
-	slices.SortStableFunc(all, func(a, b victim) int { return cmp.Or(a.Compare(b.Path), cmp.Compare(a.Since, b.Since)) })
+	for i := range all {
+		v := &all[i]
+		v.apart = v.Behind && ownEnds[v.Path] != 0 && ownEnds[v.Path] < cmp.Or(v.Until, now.Window())-history.Minute
+	}
+	slices.SortStableFunc(all, func(a, b victim) int {
+		return cmp.Or(a.Compare(b.Path), collapse.CompareFlags(a.apart, b.apart), cmp.Compare(a.Since, b.Since))
+	})
 	for _, v := range all {
-		if n := len(joined) - 1; n < 0 || joined[n].Path != v.Path || !overlaps(v.Since, v.Until, joined[n].Since, joined[n].Until) {
+		if n := len(joined) - 1; n < 0 || joined[n].Path != v.Path || joined[n].apart != v.apart || !overlaps(v.Since, v.Until, joined[n].Since, joined[n].Until) {
 			joined = append(joined, v)
 			continue
 		}
@@ -217,7 +229,7 @@ func victimsOf(records []*outage.Ranked) (joined []victim) {
 			sum.Recent = v.Recent
 		}
 		sum.Until, sum.Behind, sum.Served = laterEnd(sum.Until, v.Until), sum.Behind && v.Behind, sum.Served && v.Served
-		sum.Released = sum.Released || v.Released
+		sum.Released, sum.Upstream = sum.Released || v.Released, cmp.Or(sum.Upstream, v.Upstream)
 		sum.Ports, sum.RejectedAt = union([][]uint16{sum.Ports, v.Ports}), cmp.Or(sum.RejectedAt, v.RejectedAt)
 	}
 	return joined

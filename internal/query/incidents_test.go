@@ -1,6 +1,7 @@
 package query
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,5 +52,21 @@ func TestAnOutageIsFinalOnceEveryRegionHasJudgedTheWindowsThatShowedItsEnd(t *te
 	for final, state := range map[hop.Window]string{closed - 1: "provisional", closed: "final"} {
 		f.west.Judged = &judge.Need{AsOf: hop.Forever, Settled: final, Final: final}
 		want(t, outagesOf(t, New(Config{Node: f.east, Host: f.east, Fleet: f}), lasting(time.Hour)).Outages[0].State, state)
+	}
+}
+
+func TestAFailingRowHasTheIDOfItsWholeOutageWhateverTheQuestionLeavesOut(t *testing.T) {
+	for name, until := range map[string]int{"west's has ended before the range": 400, "west's has other callers": 0} {
+		f := newTwoRegions()
+		f.east.Records = []outage.Record{recorded("checkout", outage.FailedFlows, 600, 0, "cart")}
+		f.west.Records = []outage.Record{recorded("checkout", outage.FailedFlows, 650, until, "web")}
+		f.east.Add(0, ago(20), 100, "cart", "checkout").Fail(100)
+		listed := outagesOf(t, New(Config{Node: f.east, Host: f.east, Fleet: f}), lasting(time.Minute)).Outages
+		for _, filter := range []Filter{{}, {Callee: "checkout"}, {Caller: "cart"}, {Caller: "cart", Callee: "checkout"}} {
+			rows := f.edges(t, filter).Failing
+			if len(listed) != 1 || len(rows) == 0 || slices.ContainsFunc(rows, func(row api.Failing) bool { return row.Outage != listed[0].ID }) {
+				t.Errorf("%s: %q to %q has the rows %+v, and the outages are %+v", name, filter.Caller, filter.Callee, rows, listed)
+			}
+		}
 	}
 }

@@ -67,31 +67,46 @@ func (p *plan) lookUpWith(name string, wanted api.Labels) (hop.ServiceID, collap
 	return shard.Any, collapse.NewGroup(members...)
 }
 
-// Label gives an answer the labels of the services that it names.
+// Label gives an answer the labels and the ranges of the services that it names.
 func (e *Engine) Label(answer any, f *Filter) {
-	view := e.cfg.Node.View()
-	if view == nil || len(view.Catalogue.Entries) == 0 {
+	view, table := e.cfg.Node.View(), e.cfg.Node.Leases()
+	if view == nil || len(view.Catalogue.Entries) == 0 && !table.HasRanges() {
 		return
 	}
-	l := labeller{&view.Catalogue, map[string]api.Labels{}}
-	l.add(f.Caller, f.Callee)
-	if c := l.addAnswer(answer); c != nil && len(l.found) > 0 {
-		c.Labels = l.found
+	size := 0
+	if a, is := answer.(*api.EdgesAnswer); is {
+		size = len(a.Edges) + len(a.PossibleCallers)
+	}
+	named := make(labeller, size)
+	named.add(f.Caller, f.Callee)
+	c := named.addAnswer(answer)
+	if c == nil {
+		return
+	}
+	labels := map[string]api.Labels{}
+	for name := range named {
+		if l := view.Catalogue.Of(name); l != (api.Labels{}) {
+			labels[name] = l
+		}
+	}
+	if len(labels) > 0 {
+		c.Labels = labels
+	}
+	if ranges := table.RangesOf(named, hop.At(c.From)); len(ranges) > 0 {
+		for name, list := range ranges {
+			ranges[name] = list[:min(len(list), api.MaxRangesShown)]
+		}
+		c.Ranges = ranges
 	}
 }
 
-type labeller struct {
-	catalogue *control.Catalogue
-	found     map[string]api.Labels
-}
+// A labeller is the set of services that an answer names.
+type labeller map[string]bool
 
 func (l labeller) add(names ...string) {
 	for _, name := range names {
-		if _, has := l.found[name]; has {
-			continue
-		}
-		if labels := l.catalogue.Of(name); labels != (api.Labels{}) {
-			l.found[name] = labels
+		if name != "" {
+			l[name] = true
 		}
 	}
 }
@@ -142,6 +157,7 @@ func (l labeller) addAnswer(answer any) *api.Coverage {
 	case *api.OutagesAnswer:
 		each(func(o *api.Outage) {
 			l.add(o.Service)
+			l.add(o.OrRoot...)
 			each(func(v *api.Victim) { l.add(v.Caller) }, o.Victims)
 		}, a.Outages)
 		return &a.Coverage

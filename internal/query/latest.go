@@ -5,6 +5,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -21,7 +22,7 @@ func (p plan) end() plan {
 	q := &p.question
 	to := max(q.From, min(q.To, p.now.Window()+1))
 	from, _ := shard.RetentionOf(p.view).Cover((to - latestWindows).Start(), to.Start())
-	q.From, q.Recent, q.Quiet = max(q.From, from), 0, false
+	q.From, q.Recent, q.Quiet, q.CountsOnly = max(q.From, from), 0, false, q.Records == collapse.Flows
 	return p
 }
 

@@ -8,7 +8,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
-	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/ingest/baseline"
 )
 
 // maxSettlingLag is how far settling may trail the clock for its pace to be guessed.
@@ -20,10 +20,10 @@ func (e *Engine) readHints(r *reading, done func()) {
 		done()
 		return
 	}
-	q := character.Question{Caller: r.question.Caller, Callee: r.question.Callee, From: r.question.From.Start()}
+	q := baseline.Question{Caller: r.question.Caller, Callee: r.question.Callee, From: r.question.From.Start()}
 	q.Through = q.Callee != shard.Any && slices.ContainsFunc(r.parts, func(p shard.Part) bool { return len(p.Through) > 0 })
 	q.Witnesses = r.explains && q.Caller != shard.Any && q.Callee != shard.Any && !q.Through
-	e.cfg.Node.Hints(q, func(v character.Verdicts) {
+	e.cfg.Node.Hints(q, func(v baseline.Verdicts) {
 		if r.hints = v; q.Witnesses {
 			e.cfg.Resume(done)
 		} else {
@@ -155,7 +155,7 @@ func weightOf(c api.Character) int {
 	return slices.Index([]api.Character{api.OutOfCharacter, api.Released, api.NewService, api.InCharacter, api.Unclear}, c)
 }
 
-func inWords(h *api.Hint, v *character.Verdicts) string {
+func inWords(h *api.Hint, v *baseline.Verdicts) string {
 	var first api.Witness
 	if len(h.Addresses) > 0 {
 		first = h.Addresses[0]

@@ -64,16 +64,16 @@ func (r *reading) edges(dst []shard.Edge) []shard.Edge {
 	dst = mergeEdges(dst, append(
 		collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Edges }),
 		collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Through })...))
-	return confirm(dst, collect(r.parts, func(p *shard.Part) []shard.Way { return p.Vouched }))
+	return confirm(dst, collect(r.parts, func(p *shard.Part) []shard.PairPath { return p.Vouched }))
 }
 
 func (r *reading) relays() []shard.Edge {
 	return confirm(mergeEdges(nil, collect(r.parts, func(p *shard.Part) []shard.Edge { return p.Relays })),
-		collect(r.parts, func(p *shard.Part) []shard.Way { return p.VouchedRelays }))
+		collect(r.parts, func(p *shard.Part) []shard.PairPath { return p.VouchedRelays }))
 }
 
 // confirm marks the sorted edges whose ways are vouched for, by another edge or in one of the lists.
-func confirm(edges []shard.Edge, vouched [][]shard.Way) []shard.Edge {
+func confirm(edges []shard.Edge, vouched [][]shard.PairPath) []shard.Edge {
 	for i := range edges {
 		e := &edges[i]
 		if e.Confirmed {
@@ -84,7 +84,7 @@ func confirm(edges []shard.Edge, vouched [][]shard.Way) []shard.Edge {
 			e.Confirmed = edges[j].Confirmed && edges[j].Way() == way
 		}
 		for n := 0; n < len(vouched) && !e.Confirmed; n++ {
-			_, e.Confirmed = slices.BinarySearchFunc(vouched[n], way, shard.Way.Compare)
+			_, e.Confirmed = slices.BinarySearchFunc(vouched[n], way, shard.PairPath.Compare)
 		}
 	}
 	return edges
@@ -205,6 +205,14 @@ func served(c shard.Counts) shard.Counts {
 	c.Count, c.Recent = hop.Count{Flows: c.Flows - c.Failed}, hop.Count{Flows: c.Recent.Flows - c.Recent.Failed}
 	c.FirstFailed, c.LastFailed, c.Windows[1] = 0, 0, 0
 	return c
+}
+
+// appendNew appends a value unless it is the last already.
+func appendNew[T comparable](list []T, v T) []T {
+	if len(list) > 0 && list[len(list)-1] == v {
+		return list
+	}
+	return append(list, v)
 }
 
 // distinct returns the first of each value, in their order.

@@ -29,7 +29,7 @@ func (e *Engine) Outages(f OutageFilter, done func(*api.OutagesAnswer, *api.Erro
 			done(nil, refusal)
 			return
 		}
-		f.Filter = Filter{Range: Range{From: old.since.Start().UTC(), To: old.since.End().UTC()}, Limit: f.Limit, Turn: f.Turn}
+		f.Filter = Filter{Range: Range{From: old.since.Start().UTC(), To: old.since.End().UTC()}, Limit: f.Limit, Budget: f.Budget}
 	}
 	p, refusal := e.plan(shard.Edges, f.Filter)
 	if refusal != nil {
@@ -51,7 +51,16 @@ func (e *Engine) Outages(f OutageFilter, done func(*api.OutagesAnswer, *api.Erro
 		for _, in := range head(picked, f.Limit) {
 			a.Outages = append(a.Outages, r.describeOutage(in, f.Limit))
 		}
-		done(a, nil)
+		if f.ID != "" || slices.ContainsFunc(a.Outages, func(o api.Outage) bool { return o.Pages }) {
+			done(a, nil)
+			return
+		}
+		e.readInterrupted(r, func() {
+			if r.logs != nil {
+				a.Coverage = e.coverage(r)
+			}
+			done(a, nil)
+		})
 	})
 }
 
@@ -65,6 +74,7 @@ func (e *Engine) readIncidents(p plan, done func(*reading, []*incident)) {
 		outage.Rank(r.outages, func(service string, v outage.Victim) bool {
 			return kubename.IsNode(v.Caller) || r.whyExpected(service, &v) != ""
 		})
+		outage.Share(r.outages)
 		done(r, incidentsOf(r.outages))
 	}
 	e.readJudged(p, func(r *reading) {
@@ -152,7 +162,7 @@ var (
 		outage.Slow: api.OutageSlow, outage.Unrelayed: api.OutageUnrelayed,
 	}
 	excuses = [...]api.Excuse{outage.CallerLeft: api.ExcuseCallerLeft, outage.ProbeStopped: api.ExcuseProbeStopped, outage.SkipsWindows: api.ExcuseSkipsWindows,
-		outage.Rerouted: api.ExcuseRerouted}
+		outage.Rerouted: api.ExcuseRerouted, outage.TurnedAway: api.ExcuseTurnedAway, outage.LateRelays: api.ExcuseLateRelays}
 )
 
 func (r *reading) describeOutage(in *incident, limit int) api.Outage {
@@ -161,7 +171,7 @@ func (r *reading) describeOutage(in *incident, limit int) api.Outage {
 		ID: in.id(), Service: in.service(), Kind: outageKinds[kind], Since: timeOf(in.since), Until: timeOf(in.until), State: api.OutageFinal,
 		Severity: in.severity(), Root: in.root(), Pages: in.has((*outage.Ranked).Pages), Regions: []string{},
 		Calls: sum.Calls, Failed: sum.Bad, ByRequests: kind == outage.Errors || kind == outage.Slow,
-		ClosedPort: kind == outage.ClosedPort, Excuse: excuses[in.records[0].Excuse],
+		ClosedPort: kind == outage.ClosedPort, Excuse: excuses[in.records[0].Excuse], Cause: in.cause(kind),
 	}
 	var unwatched hop.Window
 	watched := false
@@ -173,7 +183,9 @@ func (r *reading) describeOutage(in *incident, limit int) api.Outage {
 			o.Regions = union([][]string{o.Regions, {record.Region}})
 		}
 		if !o.Root {
-			o.CausedBy = union([][]string{o.CausedBy, record.CausedBy})
+			o.CausedBy, o.MayBeRoot = union([][]string{o.CausedBy, record.CausedBy}), o.MayBeRoot || record.MayBeRoot
+		} else if len(record.OrRoot) > 0 {
+			o.OrRoot = union([][]string{o.OrRoot, record.OrRoot})
 		}
 		if record.Until == in.until {
 			o.NotSeenToRecover = o.NotSeenToRecover || record.Ending == outage.NotSeenToRecover
@@ -202,8 +214,9 @@ func (r *reading) describeOutage(in *incident, limit int) api.Outage {
 
 // DescribeOutages gives some records of one cluster as its answers would, if it expected no failures.
 func DescribeOutages(records []outage.Ranked) []api.Outage {
-	r := &reading{plan: plan{view: new(control.View), question: shard.Question{Caller: shard.Any}}}
+	r := &reading{plan: plan{view: new(control.View), now: hop.Forever, question: shard.Question{Caller: shard.Any}}}
 	outage.Rank(records, func(_ string, v outage.Victim) bool { return kubename.IsNode(v.Caller) })
+	outage.Share(records)
 	incidents := incidentsOf(records)
 	slices.SortStableFunc(incidents, compareIncidents)
 	all := []api.Outage{}
@@ -215,7 +228,7 @@ func DescribeOutages(records []outage.Ranked) []api.Outage {
 
 // rankVictims has the callers that were asked about first, and then those with most failed calls.
 func (r *reading) rankVictims(in *incident) []victim {
-	victims, narrowed := victimsOf(in.records), !r.question.AllCallers()
+	victims, narrowed := victimsOf(in.records, r.now), !r.question.AllCallers()
 	slices.SortStableFunc(victims, func(a, b victim) int {
 		x, _ := a.judged()
 		y, _ := b.judged()

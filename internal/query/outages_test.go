@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/imports"
 	"github.com/leasemap/leasemap/internal/outage"
 	"github.com/leasemap/leasemap/internal/outage/judge"
+	"github.com/leasemap/leasemap/internal/outage/observe"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -107,6 +108,29 @@ func TestAnOldIDLeadsToTheCorrectedOutageOrSaysThatItWasWithdrawn(t *testing.T) 
 	})
 }
 
+func TestAnEndThatNeverSettlesHoldsItsPageOnlyAsLongAsItsAlert(t *testing.T) {
+	for until, pages := range map[int]bool{100: true, 400: false} {
+		n := newShop()
+		n.Records = []outage.Record{recorded("checkout", outage.FailedFlows, 900, until, "cart")}
+		n.Records[0].Held, n.Records[0].Final = true, false
+		if a := outagesOf(t, engineOf(n), lasting(time.Hour)); a.Outages[0].Pages != pages {
+			t.Errorf("%d s after its end: %v", until, showOutages(a))
+		}
+	}
+}
+
+func TestAServiceThatMayBeCutOffIsNotSaidToBeOnlyAVictim(t *testing.T) {
+	for _, isolated := range []bool{true, false} {
+		n := newShop()
+		n.Records = []outage.Record{recorded("checkout", outage.FailedFlows, 900, 0, "cart"), recorded("cart", outage.FailedFlows, 900, 0, "web")}
+		n.Records[1].Isolated = isolated
+		all, failing := outagesOf(t, engineOf(n), lasting(time.Hour)).Outages, failingOf(t, n, Filter{}).Services
+		if all[0].MayBeRoot || all[1].MayBeRoot != isolated || failing[1].MayBeRoot != isolated || slices.Contains(failing[0].OrRoot, "cart") != isolated {
+			t.Errorf("if cart reaching nobody is %v: %+v and %+v", isolated, all, failing)
+		}
+	}
+}
+
 func TestAnImportedOutageNeverPages(t *testing.T) {
 	n := newShop()
 	n.Records = []outage.Record{recorded("checkout", outage.FailedFlows, 900, 0, "cart")}
@@ -194,5 +218,25 @@ func TestOutagesThatWereDeletedForRoomLeaveCountsFresh(t *testing.T) {
 	}
 	if !outagesOf(t, engineOf(n), lasting(time.Hour)).Stale || outagesOf(t, engineOf(n), lasting(time.Minute)).Stale {
 		t.Error("only the list that lacks some must be stale")
+	}
+}
+
+func TestWindowsThatTheJudgeHasLostOrStillOwesAreNoAllClear(t *testing.T) {
+	n := newShop()
+	settled := hop.At(outagesOf(t, engineOf(n), OutageFilter{}).SettledBefore).Window()
+	owed := func(at hop.Window) func(*judge.View) {
+		return func(v *judge.View) { v.Withheld = []observe.Withheld{{Name: observe.Name{Service: "db"}, At: at}} }
+	}
+	lost := func(from hop.Window) func(*judge.View) {
+		return func(v *judge.View) { v.Lost = [][2]hop.Window{{from, from + 1}} }
+	}
+	for i, c := range []struct {
+		gap   func(*judge.View)
+		stale bool
+	}{{owed(settled - 1), true}, {owed(settled), false}, {lost(settled), true}, {lost(ago(7200).Window()), false}} {
+		n.Backlog = c.gap
+		if a := outagesOf(t, engineOf(n), lasting(time.Hour)); a.Stale != c.stale {
+			t.Errorf("case %d has %v", i, a.Warnings)
+		}
 	}
 }

@@ -70,7 +70,7 @@ func parkedFlows(view *control.View) *api.ParkedFlows {
 		return nil
 	}
 	overflow, _ := control.FindSetting(control.ParkOverflowSetting)
-	p := &api.ParkedFlows{Flows: size.Flows, Bytes: size.Bytes, BudgetBytes: view.Settings.ParkBytes(), Overflow: overflow.Format(int64(view.Settings.ParkOverflow))}
+	p := &api.ParkedFlows{Flows: size.Flows, Bytes: size.Bytes, BudgetBytes: view.ParkBytes(), Overflow: overflow.Format(int64(view.Settings.ParkOverflow))}
 	if lasts, growing := view.ParkBudgetLasts(); growing {
 		p.LastsSeconds = new(lasts.Truncate(time.Second).Seconds())
 	}

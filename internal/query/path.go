@@ -69,7 +69,7 @@ func addStops(a *api.PathAnswer, stops []api.Stop, chain []string) {
 func (e *Engine) addCalls(a *api.PathAnswer, f Filter, stops []string, done func(*api.PathAnswer, *api.Error)) {
 	answers, refusals := make([]*api.EdgesAnswer, len(stops)-1), make([]*api.Error, len(stops)-1)
 	e.gather(len(answers), func(i int, finish func()) {
-		step := Filter{Caller: stops[i], Callee: stops[i+1], Range: f.Range, Limit: f.Limit, Turn: f.Turn}
+		step := Filter{Caller: stops[i], Callee: stops[i+1], Range: f.Range, Limit: f.Limit, Budget: f.Budget}
 		e.Edges(EdgeFilter{Filter: step}, func(edges *api.EdgesAnswer, refusal *api.Error) {
 			answers[i], refusals[i] = edges, refusal
 			finish()

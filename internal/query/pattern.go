@@ -86,7 +86,7 @@ func (p *plan) reaches(e *shard.Edge) bool {
 	return p.question.AsksCallee(e.Pair.Callee()) || p.passesCallee(e.Via)
 }
 
-// roleOf returns a service's role as the range ends. A front's is hop.Plain.
+// roleOf returns a service's role as the range ends. A virtual IP's is hop.Plain.
 func (p *plan) roleOf(s hop.ServiceID) hop.Role {
 	return p.table.MiddleboxRoutes(p.question.To - 1).Role(s)
 }

@@ -2,12 +2,15 @@ package query
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 	"sync"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
@@ -34,6 +37,8 @@ type stops struct {
 	names    lease.Names
 	asOf     hop.Time
 	missing  error
+	// each has those at each middlebox, if these are at a group of them and there are no logs.
+	each map[hop.ServiceID]func() *stops
 }
 
 // A serviceSet is sorted by id, and by name only if an answer lists it. Amid late leases
@@ -89,9 +94,8 @@ func (d *detours) hasSetAside(proxy, callee hop.ServiceID) bool {
 
 func (d *detours) passing(proxy hop.ServiceID) []hop.ServiceID {
 	var callers []hop.ServiceID
-	first, _ := slices.BinarySearch(d.passed, shard.NewPair(0, proxy))
-	for i := first; i < len(d.passed) && d.passed[i].Callee() == proxy; i++ {
-		callers = append(callers, d.passed[i].Caller())
+	for _, pair := range pairsInto(d.passed, proxy) {
+		callers = append(callers, pair.Caller())
 	}
 	return callers
 }
@@ -165,10 +169,35 @@ func (e *Engine) walkBack(r *reading, first []hop.ServiceID, seen map[hop.Servic
 	visit(first)
 }
 
+// From manyMiddleboxes on, a question reads the stops at all of them at once, unless its range is longer than maxAllStopsRange.
+// Amid late leases dozens seem to relay to any service, and too few questions share each one's reading.
+const manyMiddleboxes, maxAllStopsRange = 4, history.TenMinutes
+
+// middleboxes returns, in order, the services that are one as the range ends.
+func (p *plan) middleboxes() []hop.ServiceID {
+	return slices.Sorted(p.table.MiddleboxRoutes(p.question.To - 1).Middleboxes())
+}
+
 // readEachStops passes on the stops at some middleboxes. The reading's labels then cover them.
 func (e *Engine) readEachStops(r *reading, middleboxes []hop.ServiceID, done func([]*stops)) {
+	if q := &r.question; r.allStops == nil && len(middleboxes) >= manyMiddleboxes && q.To-q.From <= maxAllStopsRange && !r.hasLoggedPart() {
+		p := r.plan
+		p.question.Callees = collapse.NewGroup(r.middleboxes()...)
+		if p.question.Callees.Narrows() {
+			e.readStops(p, shard.Any, func(s *stops) {
+				r.allStops = s
+				e.readEachStops(r, middleboxes, done)
+			})
+			return
+		}
+	}
 	all := make([]*stops, len(middleboxes))
 	e.gather(len(all), func(i int, finish func()) {
+		if r.allStops != nil && r.allStops.each[middleboxes[i]] != nil {
+			all[i] = r.allStops.each[middleboxes[i]]()
+			finish()
+			return
+		}
 		e.readStops(r.plan, middleboxes[i], func(s *stops) {
 			all[i] = s
 			finish()
@@ -189,46 +218,99 @@ func (e *Engine) readStops(p plan, middlebox hop.ServiceID, done func(*stops)) {
 	if q.Kind, q.Quiet, q.Recent = shard.Stops, false, 0; middlebox == shard.Any {
 		q.Callees = group
 	}
-	now, _ := e.now()
-	e.stops.getFor(p.turn, *q, now, func(loaded func(*stops, bool)) { e.loadStops(p, loaded) }, done)
+	e.stops.getAhead(e, p, e.stopsLoader, done)
 }
 
-func (e *Engine) loadStops(p plan, done func(s *stops, keep bool)) {
-	p.turn = p.turn.forAll()
-	e.readWithClients(p, func(r *reading, logged clients) {
-		p.turn.End()
-		r.mustBeAsFinal(p)
-		s := &stops{at: p.question.Callee, clients: logged, relayers: r.relayers(), detours: r.detours(), names: r.names, asOf: r.asOf, missing: r.missing}
-		var callers []hop.ServiceID
-		for i := range r.parts {
-			for j := range r.parts[i].Edges {
-				edge := &r.parts[i].Edges[j]
-				if callers = append(callers, edge.Pair.Caller()); edge.Open < edge.Flows {
-					s.settled = append(s.settled, edge.Pair.Caller())
-				}
+func (e *Engine) stopsLoader(p plan) loader[*stops] {
+	return func(done func(*stops, bool)) {
+		p.budget = p.budget.forAll()
+		e.readWithClients(p, func(r *reading, logged clients) {
+			p.budget.End()
+			r.mustBeAsFinal(p)
+			s := r.stops(logged)
+			if p.question.Callee == shard.Any && !r.hasLoggedPart() && !errors.Is(r.missing, errTooLarge) {
+				s.each = r.stopsAtEach()
 			}
-			for j := range r.parts[i].Late {
-				s.late = append(s.late, r.parts[i].Late[j].Pair.Caller())
+			done(s, r.worthKeeping())
+		})
+	}
+}
+
+// stopsAtEach divides a reading of the stops at a group.
+func (r *reading) stopsAtEach() map[hop.ServiceID]func() *stops {
+	each, setAside := map[hop.ServiceID]func() *stops{}, map[hop.ServiceID][]shard.Pair{}
+	// Every shard has all proxies' hops, so their lists seldom differ.
+	for _, aside := range union(slices.CompactFunc(collect(r.parts, func(p *shard.Part) []shard.Pair { return p.SetAside }), slices.Equal)) {
+		setAside[aside.Caller()] = append(setAside[aside.Caller()], aside)
+	}
+	for _, m := range r.question.Callees.Members() {
+		each[m] = sync.OnceValue(func() *stops {
+			s := r.stopsAt(m)
+			s.detours.setAside = setAside[m]
+			return s
+		})
+	}
+	return each
+}
+
+// stopsAt picks out those at one middlebox, but for its hops that were set aside.
+func (r *reading) stopsAt(m hop.ServiceID) *stops {
+	one := &reading{plan: r.about(m), asOf: r.asOf, missing: r.missing, parts: make([]shard.Part, len(r.parts))}
+	for i := range r.parts {
+		all, own := &r.parts[i], &one.parts[i]
+		own.Edges, own.Late, own.Witnessed, own.Undirected = into(all.Edges, m), into(all.Late, m), into(all.Witnessed, m), into(all.Undirected, m)
+		own.Passed = pairsInto(all.Passed, m)
+		for _, relay := range pairsInto(all.Relayed, m) {
+			own.Relayers = append(own.Relayers, relay.Caller())
+		}
+	}
+	return one.stops(nil)
+}
+
+// pairsInto returns those of some sorted pairs that have a callee.
+func pairsInto(pairs []shard.Pair, callee hop.ServiceID) []shard.Pair {
+	first, _ := slices.BinarySearch(pairs, shard.NewPair(0, callee))
+	end, _ := slices.BinarySearch(pairs, shard.NewPair(shard.Any, callee)) // No caller is Any.
+	return pairs[first:end]
+}
+
+func (r *reading) stops(logged clients) *stops {
+	s := &stops{at: r.question.Callee, clients: logged, relayers: r.relayers(), detours: r.detours(), names: r.names, asOf: r.asOf, missing: r.missing}
+	var callers []hop.ServiceID
+	for i := range r.parts {
+		for j := range r.parts[i].Edges {
+			edge := &r.parts[i].Edges[j]
+			if callers = append(callers, edge.Pair.Caller()); edge.Open < edge.Flows {
+				s.settled = append(s.settled, edge.Pair.Caller())
 			}
 		}
-		s.uncounted = uncountedCalls{}
-		r.eachUnmatched(func(e *shard.Edge, reason api.Possibility) {
-			if e.Unresolved {
-				s.uncounted.add(callOf(e, reason), e.Total)
-			}
-		})
-		slices.Sort(s.settled)
-		s.callers, s.orPassed = newServiceSet(s.names, callers), newServiceSet(s.names, callers, s.detours.passing(s.at))
-		done(s, r.worthKeeping())
+		for j := range r.parts[i].Late {
+			s.late = append(s.late, r.parts[i].Late[j].Pair.Caller())
+		}
+	}
+	s.uncounted = uncountedCalls{}
+	r.eachUnmatched(func(e *shard.Edge, reason api.Possibility) {
+		if e.Unresolved {
+			s.uncounted.add(callOf(e, reason), e.Total)
+		}
 	})
+	slices.Sort(s.settled)
+	s.callers, s.orPassed = newServiceSet(s.names, callers), newServiceSet(s.names, callers, s.detours.passing(s.at))
+	return s
 }
 
 // withoutFollowed leaves out of a proxy's stops the callers that have a confirmed edge through it, and stopped there
 // only in open windows. Every new window has some, until the proxy's own first hop in it has arrived.
 func (p *plan) withoutFollowed(found []*stops, edges []shard.Edge) []*stops {
 	found = slices.Clone(found)
+	passed := map[hop.ServiceID]bool{}
+	for n := 0; n < len(edges) && len(found) > 0; n++ {
+		for i := 0; edges[n].Confirmed && i < edges[n].Via.Len(); i++ {
+			passed[edges[n].Via.At(i)] = true
+		}
+	}
 	for i, s := range found {
-		if len(s.callers.ids) == 0 || p.roleOf(s.at) != hop.Proxy {
+		if len(s.callers.ids) == 0 || !passed[s.at] || p.roleOf(s.at) != hop.Proxy {
 			continue
 		}
 		followed := map[hop.ServiceID]bool{}
@@ -252,7 +334,11 @@ func (r *reading) listPossible(uncounted uncountedCalls, found []*stops, limit i
 	}
 	list = r.listUncounted(uncounted)
 	list, total = head(list, limit), len(list)
-	q, m := &r.question, r.matcher()
+	q, m, most := &r.question, r.matcher(), 0
+	for i := 0; i < len(found) && q.AllCallers() && r.match == ""; i++ {
+		most += len(found[i].callers.ids)
+	}
+	list = slices.Grow(list, min(most, cmp.Or(limit, most)))
 	for _, s := range found {
 		var callers []hop.ServiceID
 		if q.AllCallers() && m.service(s.at) {
@@ -270,9 +356,9 @@ func (r *reading) listPossible(uncounted uncountedCalls, found []*stops, limit i
 		if limit > 0 {
 			callers = callers[:min(len(callers), limit-len(list))]
 		}
-		list = slices.Grow(list, len(callers))
+		via := s.names.Name(s.at)
 		for _, caller := range callers {
-			list = append(list, api.PossibleCaller{Caller: s.names.Name(caller), Via: s.names.Name(s.at), Reason: api.Unresolved})
+			list = append(list, api.PossibleCaller{Caller: s.names.Name(caller), Via: via, Reason: api.Unresolved})
 		}
 	}
 	return list, total

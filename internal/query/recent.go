@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -12,16 +13,18 @@ import (
 )
 
 const (
-	// keepFor is how long a reading serves other questions before it is read again.
-	// It serves them for at most twice as long, and keeps its own as_of, so answers
-	// that draw on it stay truthfully labelled.
+	// keepFor is how long a reading serves other questions before it is read again. It serves them while that
+	// goes on, and keeps its own as_of, so answers that draw on it stay truthfully labelled.
 	keepFor = time.Second
-	// keepIdleFor is how long it serves on a node that is not busy, if nobody has begun to read it again. A flow
+	// keepIdleFor is how much longer it serves if nobody has begun to read it again. A flow
 	// takes up to 0.7 s to reach the shards, and must be in an answer after 2 s.
-	keepIdleFor = keepFor * 5 / 4
-	// On a busy node a reading also serves until it is busyShare times as old as it took, up to busyKeep.
-	busyShare = 5
-	busyKeep  = 10 * time.Second
+	keepIdleFor = keepFor / 4
+	// A costly reading rests until it is restShare times as old as it took, but is replaced by the age of freshFor.
+	// The judge's view that it drew on may be 2 s older, and an answer is stale at 5 s.
+	restShare = 4
+	freshFor  = 2400 * time.Millisecond
+	// One that takes too long for that rests up to busyKeep on a busy node.
+	busyKeep = 10 * time.Second
 	// keepFromFlows is how many flows a range must have for its readings to be kept.
 	// With fewer they are cheap, and better fresh.
 	keepFromFlows = 100_000
@@ -30,9 +33,10 @@ const (
 // recent shares what many questions need, and is costly to read.
 type recent[V any] struct {
 	most int
-	// spawn runs the refreshes, off the path of the question that noticed the need. If it
-	// is nil there are no refreshes, so all reading is done in some asker's turn.
+	// spawn runs the refreshes, off the path of the question that noticed the need.
 	spawn func(func())
+	// datedBy, unless zero, says that a value may have been read as early as the last whole multiple of it.
+	datedBy time.Duration
 
 	mu      sync.Mutex
 	entries map[recentKey]*recentEntry[V]
@@ -42,13 +46,17 @@ type recent[V any] struct {
 }
 
 // A recentKey names a question. Its watermarks matter only once they cover the
-// range: a final answer must not draw on what was read before.
+// range: a final answer must not draw on what was read before. Its recent windows only move on with time, as its flows do.
 type recentKey struct {
-	callee           hop.ServiceID
-	callees          collapse.Group
-	epoch            hop.Epoch
-	from, recent, to hop.Window
-	final, quiet     bool
+	callee       hop.ServiceID
+	callees      collapse.Group
+	epoch        hop.Epoch
+	from, to     hop.Window
+	final, quiet bool
+}
+
+func keyOf(q shard.Question) recentKey {
+	return recentKey{q.Callee, q.Callees, q.Epoch, q.From, q.To, q.Final >= q.To, q.Quiet}
 }
 
 type recentEntry[V any] struct {
@@ -57,7 +65,9 @@ type recentEntry[V any] struct {
 	took    time.Duration
 	filled  bool
 	reading bool
-	waiting []func(V)
+	// outdated means that something is known to have changed, so it takes no longer rest than a cheap one.
+	outdated bool
+	waiting  []func(V)
 }
 
 // A loader reads a value, and says whether it is worth keeping.
@@ -72,14 +82,25 @@ func (c *recent[V]) get(q shard.Question, now time.Time, load loader[V], done fu
 	c.getFor(nil, q, now, load, done)
 }
 
+// getAhead is getFor for a plan. If its range is about to move on with the clock, the next one's value is begun too.
+func (c *recent[V]) getAhead(e *Engine, p plan, loaderOf func(plan) loader[V], done func(V)) {
+	now, _ := e.now()
+	if lead := c.lead(p.question); lead > 0 && p.asked.To == p.now {
+		next := p
+		from, to := shard.RetentionOf(p.view).Cover(p.asked.From.Add(lead), p.asked.To.Add(lead))
+		next.question.From, next.question.To = max(from, p.question.From), max(to, p.question.To)
+		c.prepare(p.budget, next.question, now, loaderOf(next))
+	}
+	c.getFor(p.budget, p.question, now, loaderOf(p), done)
+}
+
 // getFor is get for a question's turn, which may be nil.
-func (c *recent[V]) getFor(t *Turn, q shard.Question, now time.Time, load loader[V], done func(V)) {
-	key := recentKey{q.Callee, q.Callees, q.Epoch, q.From, q.Recent, q.To, q.Final >= q.To, q.Quiet}
-	busy := t != nil && t.Busy
+func (c *recent[V]) getFor(t *Budget, q shard.Question, now time.Time, load loader[V], done func(V)) {
+	key, busy := keyOf(q), t != nil && t.Busy
 	c.mu.Lock()
 	e := c.entryLocked(key, now, busy)
 	value, filled := e.value, e.filled
-	start := !e.reading && (!filled || now.Sub(e.read) > e.life(busy))
+	start := !e.reading && (!filled || now.Sub(e.read) > e.life(busy) || e.outdated && e.took <= freshFor && now.Sub(e.read) > keepFor)
 	if e.reading = e.reading || start; !filled {
 		e.waiting = append(e.waiting, done)
 	}
@@ -94,6 +115,35 @@ func (c *recent[V]) getFor(t *Turn, q shard.Question, now time.Time, load loader
 	}
 	if filled {
 		done(value)
+	}
+}
+
+// hasten says that q's value is out of date.
+func (c *recent[V]) hasten(q shard.Question) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e := c.entries[keyOf(q)]; e != nil {
+		e.outdated = true
+	}
+}
+
+// lead returns how long before it is needed the successor of q's value should be begun, or 0 if nobody would wait long for that.
+func (c *recent[V]) lead(q shard.Question) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if e := c.entries[keyOf(q)]; e != nil && e.life(false) > keepFor {
+		return min(2*e.took, freshFor/2)
+	}
+	return 0
+}
+
+// prepare begins to read a value that is about to be asked for, unless that has been done.
+func (c *recent[V]) prepare(t *Budget, q shard.Question, now time.Time, load loader[V]) {
+	c.mu.Lock()
+	_, begun := c.entries[keyOf(q)]
+	c.mu.Unlock()
+	if !begun {
+		c.spawn(func() { c.getFor(t, q, now, load, func(V) {}) })
 	}
 }
 
@@ -120,30 +170,34 @@ func (c *recent[V]) refresh(read func()) {
 
 // life returns how long after its reading began the value is read again.
 func (e *recentEntry[V]) life(busy bool) time.Duration {
-	if busy {
-		return min(max(keepFor, busyShare*e.took), busyKeep)
+	if busy && e.took > freshFor {
+		return min(restShare*e.took, busyKeep)
 	}
-	return keepFor
+	return max(keepFor, min(restShare*e.took, freshFor-e.took))
+}
+
+// expired reports whether a question must not have the value, or wait for it.
+func (e *recentEntry[V]) expired(now time.Time, busy bool) bool {
+	most := e.life(busy) + keepIdleFor
+	switch {
+	case busy && !e.filled:
+		most = busyKeep
+	case !e.filled:
+		most = freshFor
+	case busy || e.reading:
+		most = e.life(busy) + keepFor + e.took
+	}
+	return now.Sub(e.read).Abs() > most
 }
 
 func (c *recent[V]) entryLocked(key recentKey, now time.Time, busy bool) *recentEntry[V] {
-	expired := func(_ recentKey, e *recentEntry[V]) bool {
-		life := e.life(busy)
-		switch {
-		case busy && !e.filled:
-			life = busyKeep
-		case c.spawn != nil && (busy || e.reading):
-			life += keepFor
-		case c.spawn != nil:
-			life = keepIdleFor
-		}
-		return now.Sub(e.read).Abs() > life
-	}
-	if e := c.entries[key]; e != nil && !expired(key, e) {
+	if e := c.entries[key]; e != nil && !e.expired(now, busy) {
 		return e
 	}
-	if maps.DeleteFunc(c.entries, expired); len(c.entries) >= c.most {
-		clear(c.entries)
+	if maps.DeleteFunc(c.entries, func(_ recentKey, e *recentEntry[V]) bool { return e.expired(now, busy) }); len(c.entries) >= c.most {
+		delete(c.entries, slices.MinFunc(slices.Collect(maps.Keys(c.entries)), func(a, b recentKey) int {
+			return cmp.Or(c.entries[a].read.Compare(c.entries[b].read), cmp.Compare(a.from, b.from), cmp.Compare(a.callee, b.callee))
+		}))
 	}
 	e := &recentEntry[V]{read: now}
 	c.entries[key] = e
@@ -151,6 +205,9 @@ func (c *recent[V]) entryLocked(key recentKey, now time.Time, busy bool) *recent
 }
 
 func (c *recent[V]) fill(key recentKey, e *recentEntry[V], value V, read time.Time, took time.Duration, keep bool) {
+	if c.datedBy > 0 {
+		read = read.Truncate(c.datedBy)
+	}
 	c.mu.Lock()
 	waiting := e.waiting
 	*e = recentEntry[V]{value: value, read: read, took: took, filled: true}

@@ -14,6 +14,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/outage"
 	"github.com/leasemap/leasemap/internal/outage/judge"
+	"github.com/leasemap/leasemap/internal/outage/observe"
 )
 
 // Every verdict is drawn from the judge's records. Invariant: an answer that has verdicts is no newer than the judge's
@@ -43,19 +44,19 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 		})
 	}, func() {
 		e.read(p, func(r *reading) {
-			if r.judgeLag = r.question.Final; view != nil {
+			if r.countsAsOf, r.judgeLag = r.asOf, r.question.Final; view != nil {
 				r.asOf, r.judgeLag = min(r.asOf, view.AsOf), max(0, r.question.Final-max(view.Final, view.Start))
 			}
 			if view != nil && view.Prompt && !view.Meets(judge.Need{Settled: need.Settled, Final: need.Final}) { // Settling shows it new paths.
 				r.asOf = min(r.asOf, view.WholeAsOf)
 			}
 			r.outages, r.unjudged = r.recordsOf(view), whyUnjudged(view, need, r.question.From, r.question.To)
-			if why := whyIncomplete(view, r.question.From, r.question.To); r.selection != nil {
+			if why := r.whyIncomplete(view); r.selection != nil {
 				r.unjudged = cmp.Or(r.unjudged, why)
 			} else if r.unjudged == "" {
 				r.incomplete = why
 			}
-			done(r)
+			e.excuseLateRelays(r, func() { done(r) })
 		})
 	})
 }
@@ -82,14 +83,22 @@ func whyUnjudged(view *judge.View, need judge.Need, from, to hop.Window) string 
 	return ""
 }
 
-// whyIncomplete is for what lasts hours or days, and so leaves an answer about counts fresh.
-func whyIncomplete(view *judge.View, from, to hop.Window) string {
+// whyIncomplete is for what lasts hours or days, or concerns few services, and so leaves an answer about counts fresh.
+func (r *reading) whyIncomplete(view *judge.View) string {
+	from, to := r.question.From, r.question.To
+	isOwed := func(w observe.Withheld) bool {
+		return w.At < min(to, r.question.Settled) && r.asksCallee(&outage.Record{}, r.view.Regions.StoredName(w.Name.Region, w.Name.Service))
+	}
 	switch {
 	case view == nil:
 	case view.Skipped && to > view.GapFrom:
 		return fmt.Sprintf("A backlog up to %s has yet to be judged, so outages that began in it may be missing.", stamp(view.GapTo.Start()))
 	case max(from, view.Start) < view.Dropped:
 		return fmt.Sprintf("The outages that ended before %s were deleted to make room.", stamp(view.Dropped.Start()))
+	case view.HasLost(from, to):
+		return "A part of the range was rolled up into an hour before it had been judged, so its outages may be missing."
+	case slices.ContainsFunc(view.Withheld, isOwed):
+		return "New callers' calls have failed in windows that have just settled. They have yet to be judged, so their outages may be missing."
 	}
 	return ""
 }
@@ -123,9 +132,16 @@ func (r *reading) recordsOf(view *judge.View) (found []outage.Ranked) {
 // withFacts adds to a record what only its own region's leases and imports show.
 func (p *plan) withFacts(record outage.Record) outage.Ranked {
 	o := outage.Ranked{Record: record, Imported: p.isImported(&record)}
+	o.Held = o.Held && (o.Until == 0 || o.Until.Start().Add(outage.HeldFor) > p.now)
 	id, known := p.idOf(p.view.Regions.StoredName(o.Region, o.Service))
 	if known {
 		o.Role = p.table.MiddleboxRoutes(o.Since).Role(id)
+	}
+	if o.Role != hop.Plain && o.Kind == outage.Errors && !o.Declined { // It may only have passed them on.
+		for _, backend := range p.table.Backends(id, o.Since.Start(), o.Since.End()) {
+			_, name := p.view.Regions.Locate(p.names.Again().Name(backend))
+			o.OrRoot = append(o.OrRoot, name)
+		}
 	}
 	for i := 0; o.Role != hop.Plain && i < len(o.Victims); i++ {
 		if v := &o.Victims[i]; v.RelayPort != 0 {
@@ -167,7 +183,7 @@ func (p *plan) idOf(name string) (hop.ServiceID, bool) {
 func (r *reading) takeOutages(records []outage.Ranked, region string) error {
 	var names []string
 	for _, o := range records {
-		if o.Kind > outage.Unrelayed || o.Excuse > outage.Rerouted {
+		if o.Kind > outage.Unrelayed || o.Excuse > outage.LateRelays {
 			return errors.New("an outage is of an unknown kind")
 		}
 		o.CountedBy, names = region, append(names, o.Service)
@@ -259,4 +275,12 @@ func timeOf(w hop.Window) time.Time {
 		return time.Time{}
 	}
 	return w.Start().UTC()
+}
+
+// timeAfter is timeOf for a window's end. A link of the whole graph has no last window.
+func timeAfter(w hop.Window) time.Time {
+	if w == 0 {
+		return time.Time{}
+	}
+	return w.End().UTC()
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -19,8 +20,8 @@ import (
 type logs struct {
 	parts []shard.Part
 	// All of these are sorted.
-	edges, relays, unserved []shard.Edge
-	carriers                carriers
+	edges, relays, unserved, graded, usual []shard.Edge
+	carriers                               carriers
 	// These are filled in for the whole graph.
 	clients clients
 	passed  map[shard.Pair]shard.Edge
@@ -33,7 +34,7 @@ func (e *Engine) readLogs(r *reading, done func()) {
 		return
 	}
 	p := r.plan
-	p.question.Kind, p.question.Records = shard.Edges, collapse.Requests
+	p.question.Kind, p.question.Records, p.selection = shard.Edges, collapse.Requests, nil
 	e.readEach(r, []plan{p}, func(all []*reading) {
 		own := all[0]
 		r.useLogs(&logs{parts: own.parts, edges: own.edges(nil), relays: own.relays()}, own)
@@ -44,8 +45,11 @@ func (e *Engine) readLogs(r *reading, done func()) {
 // useLogs completes some logs, whose parts own has, and makes them the reading's.
 func (r *reading) useLogs(l *logs, own *reading) {
 	l.unserved = mergeEdges(nil, collect(l.parts, func(p *shard.Part) []shard.Edge { return p.Unserved }))
+	l.graded = mergeEdges(nil, collect(l.parts, func(p *shard.Part) []shard.Edge { return p.Graded }))
+	l.usual = mergeEdges(nil, collect(l.parts, func(p *shard.Part) []shard.Edge { return p.Usual }))
 	if l.carriers = carriersOf(l.edges); r.question.Kind == shard.Graph {
-		l.clients, l.passed = r.clientsOf(l.edges), sumPassed(l.edges)
+		lines := l.withoutSpans(l.edges)
+		l.clients, l.passed = r.clientsOf(lines), sumPassed(lines)
 	}
 	r.logs, r.late = l, append(r.late, own.allLateCallers()...)
 }
@@ -108,40 +112,52 @@ func uncountedCopy(rows []shard.Edge) []shard.Edge {
 	return rows
 }
 
-// requests returns r as a reading of its logs. The time from their first line to their last counts as watched.
+// requests returns r as a reading of its logs, without spans. The time from their first line to their last counts as watched.
 func (r *reading) requests() *reading {
 	own := &reading{plan: r.plan, asOf: r.asOf, missing: r.missing, comparable: r.comparable}
-	own.question.Kind, own.question.Records, own.ending = shard.Edges, collapse.Requests, nil
-	if !r.logs.empty() {
-		lines, view := sumRows(r.logs.edges), *r.view
-		lines.Add(sumRows(r.logs.relays))
+	own.question.Kind, own.question.Records, own.question.Unsampled, own.ending = shard.Edges, collapse.Requests, true, nil
+	if r.logs.empty() {
+		return own
+	}
+	parts := slices.Clone(r.logs.parts)
+	for i := range parts {
+		parts[i].Edges, parts[i].Through, parts[i].Relays = nil, nil, nil
+	}
+	all := &parts[0]
+	if all.Edges, all.Relays = r.logs.withoutSpans(r.logs.edges), r.logs.withoutSpans(r.logs.relays); len(all.Edges)+len(all.Relays) > 0 {
+		lines, view := sumRows(all.Edges), *r.view
+		lines.Add(sumRows(all.Relays))
 		view.WatchedSpans = slices.Clone(view.WatchedSpans).With(progress.Span{From: lines.First.Start(), To: lines.Last.End()})
-		own.parts, own.view = r.logs.parts, &view
+		own.parts, own.view = parts, &view
 	}
 	return own
 }
 
-// requestRate returns the average of some requests over the range. A log may reach into time that no probe watched.
-func (r *reading) requestRate(c shard.Counts) float64 {
+// requestRate returns the average of an edge's requests over the range, without spans. A log may reach into time that no probe watched.
+func (r *reading) requestRate(e *shard.Edge, c shard.Counts) float64 {
 	if c.Flows == 0 {
 		return 0
 	}
+	c = r.logs.lines(e, c)
 	q := &r.question
 	own := time.Duration(min(c.Last.End(), r.reach()) - c.First.Start()).Seconds()
 	return float64(c.Flows) / max(1, r.watchedSeconds(q.From, c.First)+own+r.watchedSeconds(c.Last+1, q.To))
 }
 
 // describeRequests adds an edge's requests to its description.
-func (r *reading) describeRequests(row *api.Edge, e *shard.Edge, end *ending) {
+func (r grading) describeRequests(row *api.Edge, e *shard.Edge, end *ending) {
 	c := r.logs.of(e)
 	if c.Flows == 0 {
 		return
 	}
 	seen := c.Total
 	seen.Add(&e.Total)
-	row.Logged, row.FirstSeen, row.LastSeen = loggedOf(c.Count), seen.First.Start().UTC(), seen.Last.End().UTC()
-	row.NoBackend, row.RequestRate = countsOn(r.logs.unserved, e).Flows, r.requestRate(c)
-	if end != nil {
+	grades := r.of(e, c)
+	row.Durations, row.SlowAfterSeconds = grades.durations, grades.bar.Duration().Seconds()
+	row.Logged, row.FirstSeen, row.LastSeen = grades.Logged, seen.First.Start().UTC(), seen.Last.End().UTC()
+	row.ParkedRequests = c.Parked
+	row.NoBackend, row.RequestRate = countsOn(r.logs.unserved, e).Flows, r.requestRate(e, c)
+	if end != nil && row.Sampled == 0 {
 		logged := *e
 		logged.Counts = c
 		row.LatestRequests = end.requests.ofEdge(&logged)
@@ -365,9 +381,14 @@ func (g *graph) withLoggedCallers(calls []call, callee hop.ServiceID) []call {
 
 // sumPassed sums the edges that go through each middlebox, by the pair of their caller and that.
 func sumPassed(edges []shard.Edge) map[shard.Pair]shard.Edge {
+	return sumPassedOf(edges, func(hop.ServiceID) bool { return true })
+}
+
+// sumPassedOf is sumPassed for some callers.
+func sumPassedOf(edges []shard.Edge, wanted func(hop.ServiceID) bool) map[shard.Pair]shard.Edge {
 	passed := map[shard.Pair]shard.Edge{}
 	for i := range edges {
-		if e := &edges[i]; e.Via != "" && e.Via.At(0) != e.Pair.Callee() {
+		if e := &edges[i]; e.Via != "" && e.Via.At(0) != e.Pair.Callee() && wanted(e.Pair.Caller()) {
 			pair := shard.NewPair(e.Pair.Caller(), e.Via.At(0))
 			sum := passed[pair]
 			sum.Add(e.Counts)
@@ -376,4 +397,31 @@ func sumPassed(edges []shard.Edge) map[shard.Pair]shard.Edge {
 		}
 	}
 	return passed
+}
+
+// readInterrupted reads the logs for an answer that is drawn from records alone, if they may have replies that were errors.
+func (e *Engine) readInterrupted(r *reading, done func()) {
+	if slices.ContainsFunc(r.parts, func(p shard.Part) bool { return p.Interrupted }) {
+		e.readLogs(r, done)
+	} else {
+		done()
+	}
+}
+
+// ofInterrupted warns of the replies that may have been errors.
+func (w *warnings) ofInterrupted(r *reading) {
+	if r.logs == nil {
+		return
+	}
+	var replies int64
+	var callees []string
+	for _, e := range r.logs.graded {
+		if e.Target.Grade()&^hop.Sampled == hop.Interrupted && e.Flows > 0 {
+			replies, callees = replies+e.Flows, append(callees, r.names.Name(e.Pair.Callee()))
+		}
+	}
+	if slices.Sort(callees); replies > 0 {
+		w.add(api.WarnInterrupted, "%d replies broke off after a good status, among them those of %s. Their proxy's log is the same whether the client left or the backend died, so they may be errors.",
+			replies, strings.Join(head(slices.Compact(callees), namedSources), ", "))
+	}
 }

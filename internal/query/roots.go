@@ -31,18 +31,25 @@ func (e *Engine) Failing(f Filter, done func(*api.FailingAnswer, *api.Error)) {
 				cmp.Compare(b.Callers, a.Callers), a.Since.Compare(b.Since))
 		})
 		slices.SortStableFunc(ended, func(a, b api.FailingService) int { return b.Until.Compare(a.Until) })
-		done(&api.FailingAnswer{
-			Coverage: e.coverage(r), Services: head(going, f.Limit), Total: len(going), Ended: head(ended, f.Limit), TotalEnded: len(ended),
-			ConnectionsOnly: !r.hasLoggedPart(),
-		}, nil)
+		finish := func() {
+			done(&api.FailingAnswer{
+				Coverage: e.coverage(r), Services: head(going, f.Limit), Total: len(going), Ended: head(ended, f.Limit), TotalEnded: len(ended),
+				ConnectionsOnly: !r.hasLoggedPart(),
+			}, nil)
+		}
+		if len(going) > 0 {
+			finish()
+		} else {
+			e.readInterrupted(r, finish) // An all-clear needs to know of the replies that may have been errors.
+		}
 	})
 }
 
 func (r *reading) describeService(in *incident, limit int) api.FailingService {
 	o := r.describeOutage(in, 0)
 	s := api.FailingService{
-		Service: o.Service, Outage: o.ID, Kind: o.Kind, Severity: o.Severity, Root: o.Root, Regions: o.Regions, Failed: o.Failed,
-		Since: o.Since, Until: o.Until, OrEarlier: r.mayBeEarlier(in.since, o.Coarse),
+		Service: o.Service, Outage: o.ID, Kind: o.Kind, Severity: o.Severity, Root: o.Root, Regions: o.Regions, Failed: o.Failed, Cause: o.Cause,
+		Since: o.Since, Until: o.Until, OrEarlier: r.mayBeEarlier(in.since, o.Coarse), OrRoot: o.OrRoot, MayBeRoot: o.MayBeRoot,
 	}
 	carries := map[string]bool{}
 	for _, v := range o.Victims {

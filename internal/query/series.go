@@ -35,7 +35,7 @@ func (e *Engine) Series(f Filter, points int, done func(*api.SeriesAnswer, *api.
 	}
 	e.readPairSeries(p, f.Limit, points, func(r *reading, a *api.SeriesAnswer, pairs []shard.Edge) {
 		e.addRequestSeries(r, a, pairs, f.Limit, points, func() {
-			a.Coverage = e.coverage(r)
+			a.Coverage, a.Deploys = e.coverage(r), e.deploys(&r.plan, &f)
 			if a.Warnings = r.appendUncounted(a.Warnings, r.uncounted(nil), a.Total == 0); a.Total == 0 && len(r.relays()) == 0 {
 				a.Warnings = r.appendPending(a.Warnings)
 			}
@@ -53,7 +53,7 @@ func (e *Engine) readPairSeries(p plan, limit, points int, done func(*reading, *
 			shown = append(shown, pairs[rank.row].Pair)
 		}
 		if q := &r.question; q.Caller != shard.Any && q.Callee != shard.Any && len(r.relays()) > 0 && r.fleet == nil {
-			q.Ways = []shard.Way{{Pair: shard.NewPair(q.Caller, q.Callee), Relay: true}}
+			q.Ways = []shard.PairPath{{Pair: shard.NewPair(q.Caller, q.Callee), Relay: true}}
 		}
 		e.readSeries(r.plan, shown, func(overTime *reading) {
 			r.plan, r.overBudget = overTime.plan, r.overBudget || overTime.overBudget

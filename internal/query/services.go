@@ -95,7 +95,7 @@ func (e *Engine) Services(typed string, limit int) *api.ServicesAnswer {
 	return a
 }
 
-var roleNames = map[hop.Role]api.Role{hop.Plain: api.RoleService, hop.Proxy: api.RoleProxy, hop.Gateway: api.RoleGateway, hop.Front: api.RoleFront}
+var roleNames = map[hop.Role]api.Role{hop.Plain: api.RoleService, hop.Proxy: api.RoleProxy, hop.Gateway: api.RoleGateway, hop.VirtualIP: api.RoleFront}
 
 // suggestions returns names like the first one asked about that no lease has used.
 func (e *Engine) suggestions(r *reading) []string {

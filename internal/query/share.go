@@ -32,10 +32,13 @@ type Request struct {
 	Judge bool `cbor:",omitempty"`
 	// Alone means that no other region is asked.
 	Alone bool `cbor:",omitempty"`
+	// Unwalked asks for the callees' Relayers in place of the stops.
+	Unwalked bool `cbor:",omitempty"`
 
 	// Each of these asks for something else in place of the question's rows.
 	Selection *Selection      `cbor:",omitempty"`
 	StopsAt   []Place         `cbor:",omitempty"`
+	AllStops  bool            `cbor:",omitempty"`
 	Behind    []BrokenRelay   `cbor:",omitempty"`
 	Evidence  *EvidenceWanted `cbor:",omitempty"`
 	Search    *Search         `cbor:",omitempty"`
@@ -47,7 +50,7 @@ func (r *Request) Heavy() bool {
 	few := func(e End) bool {
 		return len(e.Names) > 0 && !slices.ContainsFunc(e.Names, func(name string) bool { return name == "" || strings.Contains(name, api.Wildcard) })
 	}
-	return r.Selection == nil && r.Search == nil && r.Holders == nil && len(r.StopsAt)+len(r.Behind) == 0 && (r.Evidence != nil || !few(r.Callers) && !few(r.Callees))
+	return r.Selection == nil && !r.AllStops && r.Search == nil && r.Holders == nil && len(r.StopsAt)+len(r.Behind) == 0 && (r.Evidence != nil || !few(r.Callers) && !few(r.Callees))
 }
 
 // An End is the services of some names or patterns in one region, or in any. The empty name matches all, as the zero End does.
@@ -84,6 +87,7 @@ type Share struct {
 	Outages          []outage.Ranked     `cbor:",omitempty"`
 	JudgeLag         hop.Window          `cbor:",omitempty"`
 	Stops            []SharedStops       `cbor:",omitempty"`
+	Relayers         []hop.ServiceID     `cbor:",omitempty"`
 	Behind           []SharedBehind      `cbor:",omitempty"`
 	Handovers        []SharedHandover    `cbor:",omitempty"`
 	Ending           *Share              `cbor:",omitempty"`
@@ -128,12 +132,12 @@ type sharer struct {
 }
 
 // Share answers another region's request, or this one's, from this region alone.
-func (e *Engine) Share(req *Request, turn *Turn, done func(*Share, error)) {
-	e.shareAt(nil, req, turn, done)
+func (e *Engine) Share(req *Request, budget *Budget, done func(*Share, error)) {
+	e.shareAt(nil, req, budget, done)
 }
 
 // shareAt is Share at a view's watermarks, or at the present ones if the view is nil.
-func (e *Engine) shareAt(view *control.View, req *Request, turn *Turn, done func(*Share, error)) {
+func (e *Engine) shareAt(view *control.View, req *Request, budget *Budget, done func(*Share, error)) {
 	if req.Search != nil {
 		done(&Share{Found: e.Services(req.Search.Typed, req.Search.Limit)}, nil)
 		return
@@ -143,7 +147,7 @@ func (e *Engine) shareAt(view *control.View, req *Request, turn *Turn, done func
 		return
 	}
 	s := &sharer{Engine: e, req: req}
-	p, err := s.plan(view, turn)
+	p, err := s.plan(view, budget)
 	if err != nil {
 		done(nil, err)
 		return
@@ -156,10 +160,12 @@ func (e *Engine) shareAt(view *control.View, req *Request, turn *Turn, done func
 		p.selection = req.Selection
 		e.readJudged(p, func(r *reading) {
 			s.share.Outages, s.share.JudgeLag = r.outages, r.judgeLag
-			s.addRows(r, finish)
+			s.addRows(r, func(r *reading) { e.readInterrupted(r, func() { finish(r) }) }) // Only their warning is shared.
 		})
 	case len(req.Behind) > 0:
 		s.addBehind(p, finish)
+	case req.AllStops:
+		s.shareAllStops(p, func(share *Share) { done(share, nil) })
 	case len(req.StopsAt) > 0:
 		s.addStopsAt(p, func(r *reading) { s.addHandovers(r, finish) })
 	case p.question.Kind == shard.Series:
@@ -175,7 +181,7 @@ func (e *Engine) shareAt(view *control.View, req *Request, turn *Turn, done func
 }
 
 // plan returns the request's plan in this region's ids, at its own settled watermark and the fleet's final one.
-func (s *sharer) plan(view *control.View, turn *Turn) (plan, error) {
+func (s *sharer) plan(view *control.View, budget *Budget) (plan, error) {
 	q, err := shard.DecodeQuestion(s.req.Question)
 	if err != nil {
 		return plan{}, err
@@ -186,7 +192,7 @@ func (s *sharer) plan(view *control.View, turn *Turn) (plan, error) {
 	if !slices.Contains([]shard.Kind{shard.Edges, shard.Hops, shard.Graph, shard.Series}, q.Kind) || q.Targets || len(q.Ways)+len(q.Pairs)+q.Limit > 0 {
 		return plan{}, errors.New("regions share no answer to such a question")
 	}
-	p, _ := s.Engine.plan(q.Kind, Filter{Range: Range{From: q.From.Start().UTC(), To: q.To.Start().UTC()}, Turn: turn, own: true, view: view})
+	p, _ := s.Engine.plan(q.Kind, Filter{Range: Range{From: q.From.Start().UTC(), To: q.To.Start().UTC()}, Budget: budget, own: true, view: view})
 	if p.view == nil {
 		return p, s.NotReady()
 	}
@@ -273,6 +279,13 @@ func (s *sharer) use(id hop.ServiceID) hop.ServiceID {
 		*s.used.At(id) = true
 	}
 	return id
+}
+
+func (s *sharer) useAll(ids []hop.ServiceID) []hop.ServiceID {
+	for _, id := range ids {
+		s.use(id)
+	}
+	return ids
 }
 
 func (s *sharer) encode(part *shard.Part) []byte {
@@ -385,8 +398,8 @@ func (s *sharer) finish(r *reading) *Share {
 	if r.missing != nil {
 		share.Missing = r.missing.Error()
 	}
-	share.Coverage, share.Notices = s.coverage(r), r.view.NoticesIn(q.From.Start(), q.To.Start())
-	share.Coverage.Windows, share.Coverage.Warnings = nil, append(share.Coverage.Warnings, s.warnings...)
+	share.Coverage, share.Notices = s.unlistedCoverage(r)
+	share.Coverage.Warnings = append(share.Coverage.Warnings, s.warnings...)
 	share.Watched = r.view.Watched(q.From.Start(), q.To.Start())
 	names := r.names.Again()
 	for id, used := range s.used.All() {

@@ -32,15 +32,23 @@ type SharedStops struct {
 	Uncounted              []byte
 	// Clients has the values of its clients.
 	Clients map[hop.ServiceID]bool `cbor:",omitempty"`
+	// Only AllStops asks for its relayers, the callees of its hops that were set aside, and the callers that were followed past those.
+	Relayers, SetAside, Passed []hop.ServiceID `cbor:",omitempty"`
 }
 
 // addFindings adds those on a reading's sorted edges and relays, and its stops.
 func (s *sharer) addFindings(r *reading, edges, relays []shard.Edge, done func(*reading)) {
+	findStops := s.findStops
+	if s.req.Unwalked {
+		findStops = s.addRelayers
+	}
 	s.readEdgeHints(r, func() {
-		s.findStops(r, func(found []*stops) {
-			s.followFronts(r, edges, relays, found, func() {
-				s.addStops(r, found)
-				s.addFronts(r)
+		findStops(r, func(found []*stops) {
+			s.followVirtualIPs(r, edges, relays, found, func() {
+				if !s.req.Unwalked {
+					s.addStops(r, found)
+				}
+				s.addVirtualIPs(r)
 				s.addLabels(r, edges, nil)
 				done(r)
 			})
@@ -51,16 +59,16 @@ func (s *sharer) addFindings(r *reading, edges, relays []shard.Edge, done func(*
 // addGraphFindings adds those on the whole graph.
 func (s *sharer) addGraphFindings(r *reading, direct []shard.Link, indirect []shard.Edge, done func(*reading)) {
 	edges, relays := r.telling(direct, indirect)
-	s.followFronts(r, edges, relays, nil, func() {
+	s.followVirtualIPs(r, edges, relays, nil, func() {
 		s.readHints(r, func() {
-			s.addFronts(r)
+			s.addVirtualIPs(r)
 			s.addLabels(r, nil, shard.SumLinks(direct, shard.LinksOf(indirect)))
 			done(r)
 		})
 	})
 }
 
-func (s *sharer) addFronts(r *reading) {
+func (s *sharer) addVirtualIPs(r *reading) {
 	var rejected shard.Part
 	for _, e := range r.rejected {
 		if e.Relay {
@@ -69,7 +77,7 @@ func (s *sharer) addFronts(r *reading) {
 			rejected.Edges = append(rejected.Edges, e)
 		}
 	}
-	s.share.Findings = &Findings{BeyondFronts: s.encodeUncounted(r, r.beyondFronts), Rejected: s.encode(&rejected)}
+	s.share.Findings = &Findings{BeyondFronts: s.encodeUncounted(r, r.beyondVirtualIPs), Rejected: s.encode(&rejected)}
 }
 
 // addOutages adds the records that may bear on the request. Any middlebox may be on its edges, and any relay may carry them.
@@ -116,6 +124,9 @@ func (s *sharer) addLabels(r *reading, edges []shard.Edge, links []shard.Link) {
 }
 
 func (s *sharer) encodeUncounted(r *reading, calls uncountedCalls) []byte {
+	if len(calls) == 0 {
+		return nil
+	}
 	var part shard.Part
 	for c, total := range calls {
 		list := &part.Witnessed
@@ -140,7 +151,10 @@ func (s *sharer) addStops(r *reading, found []*stops) {
 	}
 	for _, at := range found {
 		if at.at != shard.Any {
-			s.share.Stops = append(s.share.Stops, SharedStops{s.use(at.at), asked(at.callers.ids), asked(at.settled), asked(at.late), s.encodeUncounted(r, at.uncounted), s.shareClients(r, at.clients)})
+			s.share.Stops = append(s.share.Stops, SharedStops{
+				At: s.use(at.at), Callers: asked(at.callers.ids), Settled: asked(at.settled), Late: asked(at.late),
+				Uncounted: s.encodeUncounted(r, at.uncounted), Clients: s.shareClients(r, at.clients),
+			})
 		}
 	}
 }

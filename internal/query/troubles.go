@@ -18,6 +18,8 @@ type trouble struct {
 	behind hop.ServiceID // The middlebox of one that is hit.
 	// spared and byRequests are as in api.Failing.
 	spared, byRequests bool
+	// slow means that its bad requests are slow ones.
+	slow bool
 }
 
 // worse returns the trouble with more failures of its own. Either may be nil.
@@ -72,8 +74,8 @@ func (r *reading) troubles(edges []shard.Edge) map[shard.Pair]*trouble {
 			continue
 		}
 		judged := f.AsJudged()
-		own := &trouble{kind: api.CallFailing, recent: hop.Count{Flows: judged.RecentFlows, Failed: judged.RecentFailed}, spared: f.Spared, byRequests: f.ByRequests}
-		if pair := r.pairOf(f.Caller, f.Callee); pair.Caller() != shard.Any && !r.question.AllCallees() { // Further out in a radius, a front is only there for its own calls.
+		own := &trouble{kind: api.CallFailing, recent: hop.Count{Flows: judged.RecentFlows, Failed: judged.RecentFailed}, spared: f.Spared, byRequests: f.ByRequests, slow: f.Kind == api.OutageSlow}
+		if pair := r.pairOf(f.Caller, f.Callee); pair.Caller() != shard.Any && !r.question.AllCallees() { // Further out in a radius, a virtual IP is only there for its own calls.
 			all[pair] = worse(all[pair], own)
 		}
 		for _, service := range r.servicesOf(f) {
@@ -162,5 +164,8 @@ func (b *blast) describeTrouble(d *api.Dependent, t *trouble) {
 	}
 	if t.byRequests {
 		d.RecentRequests, d.RecentErrors, d.RecentFlows, d.RecentFailed = d.RecentFlows, d.RecentFailed, 0, 0
+	}
+	if t.slow {
+		d.RecentSlow, d.RecentErrors = d.RecentErrors, 0
 	}
 }

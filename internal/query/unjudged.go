@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"sync"
 
@@ -29,11 +30,14 @@ func mayBeListed(all, recent hop.Count) bool { return isFailing(all) || isFailin
 // victimEnds has when each pair was last a victim, or 0 if it still is. A pair ends at the service, or where its calls were rejected.
 type victimEnds map[shard.Pair]hop.Window
 
+// victimEnds has only the victims of the range. An outage may have others before or after it, which account for none of its failures.
 func (r *reading) victimEnds() victimEnds {
 	ends := victimEnds{}
 	for i := range r.outages {
 		for n := range r.outages[i].Victims {
-			ends.add(&r.plan, r.outages[i].Service, &r.outages[i].Victims[n])
+			if v := &r.outages[i].Victims[n]; overlaps(v.Since, v.Until, r.question.From, r.question.To) {
+				ends.add(&r.plan, r.outages[i].Service, v)
+			}
 		}
 	}
 	return ends
@@ -69,7 +73,10 @@ type suspect struct {
 
 // ended returns when the last outage ended that has the suspect's caller as a victim, on any part of its ways.
 func (s *suspect) ended(ends victimEnds) (until hop.Window, was bool) {
-	pairs := []shard.Pair{s.Pair}
+	if len(ends) == 0 {
+		return 1, false
+	}
+	pairs := append(make([]shard.Pair, 0, 8), s.Pair)
 	if s.target != 0 {
 		pairs = append(pairs, shard.NewPair(s.Pair.Caller(), s.target))
 	}
@@ -92,30 +99,44 @@ func (d *drawing) isSum(s *suspect, told bool) bool {
 	return s.Relay && (!told && d.merged != nil || s.target == 0 && d.isMiddlebox(s.Pair.Callee()))
 }
 
-// addUnjudged adds the rows of the failures that are in no outage.
-func (d *drawing) addUnjudged() {
-	ends, rows, recorded := d.told, map[shard.Edge]int{}, sync.OnceValue(d.victimEnds)
-	for _, byRequests := range [...]bool{false, true} {
-		suspects, all := d.suspects(byRequests)
-		suspects = slices.DeleteFunc(suspects, func(s suspect) bool {
-			until, was := s.ended(ends)
-			if d.isSum(&s, was) {
-				until, was = s.ended(recorded())
-			}
-			if was {
+// unjudged yields the suspects that stand out and that no outage accounts for.
+func (d *drawing) unjudged(byRequests bool) iter.Seq[*suspect] {
+	recorded := sync.OnceValue(d.victimEnds)
+	ended := func(s *suspect) (until hop.Window, was bool) {
+		if until, was = s.ended(d.told); d.isSum(s, was) {
+			return s.ended(recorded())
+		}
+		return until, was
+	}
+	suspects, all := d.suspects(byRequests)
+	if len(d.outages) > 0 {
+		for s := range suspects {
+			if _, was := ended(s); was {
 				all = all.Minus(s.Count)
 			}
-			return was && (until == 0 || until > d.question.Recent || !isFailing(s.Recent))
-		})
-		stands := func(c hop.Count) bool {
-			background := all.Failed >= backgroundFailures && !isFailing(all)
-			return isFailing(c) && (!background || deviations(c.Failed, c.Flows, min(float64(all.Failed)/float64(all.Flows), maxUsualShare)) >= standsOut)
 		}
-		for i := range suspects {
-			s := &suspects[i]
+	}
+	stands := func(c hop.Count) bool {
+		background := all.Failed >= backgroundFailures && !isFailing(all)
+		return isFailing(c) && (!background || deviations(c.Failed, c.Flows, min(float64(all.Failed)/float64(all.Flows), maxUsualShare)) >= standsOut)
+	}
+	return func(yield func(*suspect) bool) {
+		for s := range suspects {
 			if !stands(s.Count) && !stands(s.Recent) {
 				continue
 			}
+			if until, was := ended(s); (!was || until != 0 && until <= d.question.Recent && isFailing(s.Recent)) && !yield(s) {
+				return
+			}
+		}
+	}
+}
+
+// addUnjudged adds the rows of the failures that are in no outage.
+func (d *drawing) addUnjudged() {
+	ends, rows := d.told, map[shard.Edge]int{}
+	for _, byRequests := range [...]bool{false, true} {
+		for s := range d.unjudged(byRequests) {
 			f, key := d.describeSuspect(s, ends), shard.Edge{Pair: s.Pair, Relay: s.Relay, Confirmed: s.Confirmed}
 			if at, has := rows[key]; has && byRequests {
 				row := &d.verdicts.failing[at]
@@ -130,49 +151,83 @@ func (d *drawing) addUnjudged() {
 	}
 }
 
-// suspects returns those among the reading's flows or its requests, and the sum of all those calls.
-func (d *drawing) suspects(byRequests bool) (found []suspect, all hop.Count) {
+// suspects yields those among the reading's flows or its requests, each good until the next. It also returns the sum of all those calls.
+func (d *drawing) suspects(byRequests bool) (_ iter.Seq[*suspect], all hop.Count) {
+	var rejected []suspect
 	edges, lists := d.edges, [][]shard.Edge{d.edges, d.relays, slices.DeleteFunc(slices.Clone(d.carrying), func(e shard.Edge) bool { return len(waysOf(d.relays, e.Pair)) > 0 })}
 	if byRequests {
 		edges, lists = d.logs.rows(false), [][]shard.Edge{d.logs.rows(false), d.logs.rows(true)}
 	} else {
-		all, found = d.untold, d.rejectedSuspects()
+		all, rejected = d.untold, d.rejectedSuspects()
 	}
-	passed := sync.OnceValue(func() map[shard.Pair]shard.Edge { return sumPassed(edges) })
+	var stopped hop.PerService[bool] // The callers with an edge that ends at a middlebox.
 	for _, rows := range lists {
-		for len(rows) > 0 {
-			ways := leadingPair(rows)
-			rows = rows[len(ways):]
-			sure, others := sumWays(ways)
-			all = all.Plus(sure).Plus(others)
-			for confirmed, c := range [...]hop.Count{others, sure} {
-				if _, atFront := d.rejectedAt[ways[0].Pair]; c.Failed == 0 || !byRequests && atFront {
-					continue
-				}
-				s := suspect{Edge: shard.Edge{Pair: ways[0].Pair, Relay: ways[0].Relay, Confirmed: confirmed == 1}, byRequests: byRequests}
-				s.ways = slices.DeleteFunc(slices.Clone(ways), func(e shard.Edge) bool { return e.Confirmed != s.Confirmed })
-				if s.Counts = sumRows(s.ways); s.ways[0].Unresolved && !s.Relay { // Its calls that got through the middlebox are on other edges.
-					through := passed()[s.Pair]
-					s.Add(served(through.Counts))
-					s.Confirmed = s.Confirmed || through.Confirmed
-				}
-				found = append(found, s)
+		for i := range rows {
+			if all = all.Plus(rows[i].Count); rows[i].Unresolved {
+				*stopped.At(rows[i].Pair.Caller()) = true
 			}
 		}
 	}
-	return found, all
+	passed := sync.OnceValue(func() map[shard.Pair]shard.Edge { return sumPassedOf(edges, stopped.Get) })
+	return func(yield func(*suspect) bool) {
+		var s suspect
+		for _, s = range rejected {
+			if !yield(&s) {
+				return
+			}
+		}
+		for ways := range failingPairs(lists) {
+			if _, atVirtualIP := d.rejectedAt[ways[0].Pair]; !byRequests && atVirtualIP {
+				continue
+			}
+			sure, others := sumWays(ways)
+			for confirmed, c := range [...]hop.Count{others, sure} {
+				if c.Failed > 0 && !yield(s.set(ways, confirmed == 1, byRequests, passed)) {
+					return
+				}
+			}
+		}
+	}, all
+}
+
+// failingPairs yields the ways of each pair in some sorted lists that may have failures.
+func failingPairs(lists [][]shard.Edge) iter.Seq[[]shard.Edge] {
+	return func(yield func([]shard.Edge) bool) {
+		for _, rows := range lists {
+			for len(rows) > 0 {
+				ways := leadingPair(rows)
+				if rows = rows[len(ways):]; (len(ways) > 1 || ways[0].Failed > 0) && !yield(ways) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// set makes s those of a pair's ways that are confirmed, or the others.
+func (s *suspect) set(ways []shard.Edge, confirmed, byRequests bool, passed func() map[shard.Pair]shard.Edge) *suspect {
+	*s = suspect{Edge: shard.Edge{Pair: ways[0].Pair, Relay: ways[0].Relay, Confirmed: confirmed}, ways: ways, byRequests: byRequests}
+	if len(ways) > 1 {
+		s.ways = slices.DeleteFunc(slices.Clone(ways), func(e shard.Edge) bool { return e.Confirmed != confirmed })
+	}
+	if s.Counts = sumRows(s.ways); s.ways[0].Unresolved && !s.Relay { // Its calls that got through the middlebox are on other edges.
+		through := passed()[s.Pair]
+		s.Add(served(through.Counts))
+		s.Confirmed = s.Confirmed || through.Confirmed
+	}
+	return s
 }
 
 // rejectedSuspects sums a caller's rejected rows by target.
 func (d *drawing) rejectedSuspects() (found []suspect) {
-	places := map[shard.Way]int{}
+	places := map[shard.PairPath]int{}
 	for _, e := range d.rejected {
-		way := shard.Way{Pair: e.Pair, Via: e.Via, Relay: e.Relay}
-		if !e.Unresolved { // Its failures at all of the target's fronts count together.
+		way := shard.PairPath{Pair: e.Pair, Via: e.Via, Relay: e.Relay}
+		if !e.Unresolved { // Its failures at all of the target's virtual IPs count together.
 			way.Via = e.Via[:len(e.Via)-len(collapse.NewVia(0))]
 		}
 		if _, has := places[way]; !has {
-			places[way], found = len(found), append(found, suspect{Edge: shard.Edge{Pair: frontOf(&e), Relay: e.Relay}, target: e.Pair.Callee()})
+			places[way], found = len(found), append(found, suspect{Edge: shard.Edge{Pair: virtualIPOf(&e), Relay: e.Relay}, target: e.Pair.Callee()})
 		}
 		s := &found[places[way]]
 		s.Add(e.Counts)
@@ -188,7 +243,7 @@ func (d *drawing) describeSuspect(s *suspect, ends victimEnds) (f failure) {
 	}
 	f.Failing = api.Failing{
 		Caller: d.names.Name(s.Pair.Caller()), Callee: d.names.Name(s.Pair.Callee()), Relay: s.Relay, ByRequests: s.byRequests,
-		Since: timeOf(since), LastFailed: s.LastFailed.End().UTC(), OrEarlier: s.First == since, Uncertain: s.Unresolved,
+		Since: timeOf(since), LastFailed: timeAfter(s.LastFailed), OrEarlier: s.First == since, Uncertain: s.Unresolved,
 		Confirmed: s.Confirmed, Parked: s.Parked > 0, LastKnown: !s.Confirmed && doubtOfUnconfirmed(s.ways) == lastKnown, Regions: d.merged.regionsOfPair(s.Pair),
 	}
 	f.Ongoing = (!s.Confirmed || f.Parked) && isFailing(s.Recent) && deviations(s.Recent.Failed, s.Recent.Flows, maxUsualShare) >= conclusive

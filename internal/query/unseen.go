@@ -88,16 +88,16 @@ func (e *Engine) doubtUnseen(base, r *graph, sure, doubtful *differences, done f
 }
 
 // readUnseen reads what one range of a comparison lacks to know its unseen pairs: those among some relays,
-// and those at fronts. The whole graph has both, and a range with no entry in relays needs neither.
-func (e *Engine) readUnseen(g *graph, relays map[*graph]ends, atFronts bool, done func()) {
+// and those at virtual IPs. The whole graph has both, and a range with no entry in relays needs neither.
+func (e *Engine) readUnseen(g *graph, relays map[*graph]ends, atVirtualIPs bool, done func()) {
 	at, needed := relays[g]
 	if !needed || g.question.Kind == shard.Graph {
 		done()
 		return
 	}
 	e.readBetween(&g.reading, at, func(more *reading) {
-		if g.noteUnseen(more); atFronts {
-			e.followFronts(&g.reading, nil, nil, nil, done)
+		if g.noteUnseen(more); atVirtualIPs {
+			e.followVirtualIPs(&g.reading, nil, nil, nil, done)
 		} else {
 			done()
 		}

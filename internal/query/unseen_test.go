@@ -224,3 +224,20 @@ func TestAStoppedProxyStaysARootBetweenItsCallersCalls(t *testing.T) {
 	}
 	want(t, []any{edgesOf(t, n, Filter{Callee: "checkout"}).TotalUnrelayed, got}, "[1 [checkout [web]]]")
 }
+
+func TestLateRelaysExcuseAStopOnlyIfTheyCoverIt(t *testing.T) {
+	for _, c := range []struct {
+		stopsUntil, lateUntil int
+		excuse                api.Excuse
+	}{{0, 150, api.ExcuseLateRelays}, {0, 600, ""}, {300, 300, api.ExcuseLateRelays}, {300, 600, ""}} {
+		n := newUnrelayed(func(at int) bool { return at > 900 || at <= c.stopsUntil })
+		id := outagesOf(t, engineOf(n), lasting(time.Hour)).Outages[0].ID
+		for at := 900; at > c.lateUntil; at -= 10 {
+			row := n.Add(0, ago(at), 10, "gw", "checkout")
+			row.Relay, row.Late, n.Control.Fleet.LateFlows = true, true, 1
+		}
+		if o := outagesOf(t, engineOf(n), lasting(time.Hour)).Outages[0]; o.Excuse != c.excuse || o.ID != id || (o.Severity == api.Critical) != (c.excuse == "") {
+			t.Errorf("%+v: it has %+v", c, o)
+		}
+	}
+}

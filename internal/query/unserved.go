@@ -27,7 +27,7 @@ func upstreamOf(unserved *shard.Edge) upstream {
 
 // A diversion takes some errors from the edge that ends at their middlebox to the one that they were meant for.
 type diversion struct {
-	from shard.Way
+	from shard.PairPath
 	to   shard.Edge
 }
 
@@ -60,7 +60,7 @@ func (e *Engine) findDiversions(r *reading, done func([]diversion)) {
 				if len(to) != 1 || to[0] == middlebox || !r.question.AsksCallee(middlebox) && !r.question.AsksCallee(to[0]) {
 					continue
 				}
-				found = append(found, diversion{shard.Way{Pair: row.Pair, Via: row.Via, Target: row.Target}, shard.Edge{
+				found = append(found, diversion{shard.PairPath{Pair: row.Pair, Via: row.Via, Target: row.Target}, shard.Edge{
 					Pair: shard.NewPair(row.Pair.Caller(), to[0]), Via: collapse.NewVia(middlebox), Counts: row.Counts,
 					Unresolved: r.isMiddlebox(to[0]), Confirmed: row.Confirmed, LastKnown: row.LastKnown,
 				}})

@@ -80,13 +80,13 @@ func (w *warnings) ofProbes(view *control.View, to, now hop.Time) {
 	}
 	if n := f.Silent + f.Abandoned; n > 0 {
 		_, zones := byZone(f.Lagging, func(z control.ZoneLag) int { return z.Silent })
-		w.add(api.WarnSourcesSilent, "%d of %d probes are silent%s, so their callers are missing%s.", n, f.Sources+f.Abandoned, zones, naming(silent))
+		w.add(api.WarnSourcesSilent, "%d of %d probes are silent%s, so their callers are missing%s.", n, f.Sources+f.Abandoned, zones, naming(silent, now))
 	}
 	switch quiet := f.Quiet - f.Silent; {
 	case len(behind) > 0 || quiet > 0:
 		n, zones := byZone(f.Lagging, func(z control.ZoneLag) int { return z.Behind })
 		w.add(api.WarnSourcesBehind, "%d of %d probes are behind%s, so their newer flows are missing%s.",
-			max(n, len(behind)), f.Sources, zones, naming(behind))
+			max(n, len(behind)), f.Sources, zones, naming(behind, now))
 	case f.Sources == 0 && f.Furthest < to:
 		w.add(api.WarnNoFlowSources, "No probe is reporting, so no caller can show.")
 	case f.Unheard != 0 && f.Unheard < due:
@@ -123,7 +123,7 @@ func (w *warnings) ofLeaseSources(view *control.View, to, now hop.Time) {
 	}
 	if stale := slices.DeleteFunc(slices.Clone(holding), func(s api.Source) bool { return !s.MustList }); len(stale) > 0 {
 		w.add(api.WarnLeasesStale, "Leases are out of date, as after a restore, so flows may be charged to previous tenants%s. "+
-			"No window settles until each such source has listed its leases again, or is retired.", naming(stale))
+			"No window settles until each such source has listed its leases again, or is retired.", naming(stale, now))
 	}
 	behind := slices.DeleteFunc(holding, func(s api.Source) bool {
 		progress := hop.At(s.Progress)
@@ -132,7 +132,7 @@ func (w *warnings) ofLeaseSources(view *control.View, to, now hop.Time) {
 	})
 	w.ofCopies(view, to, now)
 	if len(behind) > 0 {
-		w.add(api.WarnLeaseSourceBehind, "Leases are behind, so flows may be charged to previous tenants%s.", naming(behind))
+		w.add(api.WarnLeaseSourceBehind, "Leases are behind, so flows may be charged to previous tenants%s.", naming(behind, now))
 	}
 }
 
@@ -183,9 +183,10 @@ func (w *warnings) ofReading(r *reading) {
 	w.ofUnknownServices(r)
 	w.ofAddedRegions(r)
 	w.ofReadiness(r)
-	w.ofFronts(r)
+	w.ofVirtualIPs(r)
+	w.ofInterrupted(r)
 	if r.view != nil && !r.empty {
-		w.ofUnvouched(r.view, r.question.From.Start(), r.question.To.Start(), r.naming())
+		w.ofUnverified(r.view, r.question.From.Start(), r.question.To.Start(), r.naming())
 	}
 	if r.clipped {
 		why := "retention"
@@ -297,14 +298,14 @@ func (r *reading) appendOwnShare(w warnings, unattributed, flows int64) []api.Wa
 func highShare(unattributed, flows int64) bool { return unattributed*100 > flows*unattributedPercent }
 
 // naming ends a sentence with the first few sources, and how far each has got.
-func naming(sources []api.Source) string {
+func naming(sources []api.Source, now hop.Time) string {
 	if len(sources) == 0 {
 		return ""
 	}
 	var parts []string
 	for _, s := range head(sources, namedSources) {
 		if progress := hop.At(s.Progress); progress > control.NoProgress {
-			parts = append(parts, fmt.Sprintf("%s is complete to %s", s.Name, stamp(progress)))
+			parts = append(parts, fmt.Sprintf("%s is complete to %s (%.0f s ago)", s.Name, stamp(progress), max(0, age(now, progress)).Seconds()))
 		} else {
 			parts = append(parts, s.Name+" has yet to state any progress")
 		}

@@ -31,6 +31,7 @@ type Node interface {
 	// CatchUp passes on a view that has all that was acknowledged before the call.
 	CatchUp(func(*control.View, *api.Error))
 	SubmitCopy(api.LeaseRequest, *control.Copied, func(api.LeaseResponse, *api.Error))
+	OrderRegion(order api.RegionChange, change control.RegionChange, refusal *api.Error, done func(*api.Error))
 	ChangeRegion(control.RegionChange, func(*api.Error))
 }
 
@@ -211,9 +212,13 @@ func (f *Fleet) Ask(region string, request *query.Request, left func() bool, don
 		done(nil, errors.New("it is no peer"))
 		return
 	}
+	turn := p.turns.Add(1)
+	if request.AllStops { // All who ask in a window ask one node, which then reads them once for several.
+		turn = uint32(request.Now.Window())
+	}
 	go func() {
 		var share query.Share
-		err := p.call(f.ctx, p.turns.Add(1), SharePath, request, &share, left, &f.Traffic.Questions)
+		err := p.call(f.ctx, turn, SharePath, request, &share, left, &f.Traffic.Questions)
 		done(&share, err)
 	}()
 }
@@ -291,12 +296,13 @@ func (f *Fleet) List(view *control.View) api.RegionsAnswer {
 // Change carries out a valid change. A region is added only if it answers, under its name, at some of its addresses, and no other does.
 func (f *Fleet) Change(ctx context.Context, c api.RegionChange) *api.Error {
 	change := control.RegionChange{Action: c.Action, Peer: control.Peer{Name: c.Name, Ranges: c.Ranges, At: c.At, Token: c.Token, CA: c.CA}}
+	var unmet *api.Error
 	if c.Action == api.AddRegion {
-		if refusal := f.meet(ctx, &change.Peer); refusal != nil {
-			return refusal
+		if unmet = f.meet(ctx, &change.Peer); unmet != nil && ctx.Err() != nil { // Its sender has turned to another node.
+			return unmet
 		}
 	}
-	if refusal := changeRegion(ctx, f.node, change); refusal != nil {
+	if refusal := outcomeOf(ctx, func(done func(*api.Error)) { f.node.OrderRegion(c, change, unmet, done) }); refusal != nil {
 		return refusal
 	}
 	f.log.Warn("an operator has changed the regions", "action", c.Action, "region", c.Name)
@@ -347,8 +353,12 @@ func (f *Fleet) meet(ctx context.Context, p *control.Peer) *api.Error {
 }
 
 func changeRegion(ctx context.Context, node Node, change control.RegionChange) *api.Error {
+	return outcomeOf(ctx, func(done func(*api.Error)) { node.ChangeRegion(change, done) })
+}
+
+func outcomeOf(ctx context.Context, start func(done func(*api.Error))) *api.Error {
 	_, refusal := await(ctx, func(done func(struct{}, *api.Error)) {
-		node.ChangeRegion(change, func(refusal *api.Error) { done(struct{}{}, refusal) })
+		start(func(refusal *api.Error) { done(struct{}{}, refusal) })
 	})
 	return refusal
 }

@@ -11,6 +11,7 @@ import (
 	random "math/rand/v2"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -55,11 +56,33 @@ type follower struct {
 	listingOf [3]uint64
 	// drained says that the last page left nothing for later ones.
 	drained bool
+	// backlog counts the pages in a row that have left more.
+	backlog int
+	// ahead, unless nil, is the page after the one that is being stored.
+	ahead *fetching
+	// concurrent is false in tests, where what would overlap is done at once.
+	concurrent bool
+}
+
+// A fetching is a request for a page. Its outcome is set once done has been waited for.
+type fetching struct {
+	request LeasesRequest
+	done    sync.WaitGroup
+	page    LeasesPage
+	err     error
+}
+
+func (f *follower) start(group *sync.WaitGroup, work func()) {
+	if f.concurrent {
+		group.Go(work)
+	} else {
+		work()
+	}
 }
 
 func (f *follower) run(ctx context.Context, log *slog.Logger) {
 	var failing string
-	for ctx.Err() == nil {
+	for f.concurrent = true; ctx.Err() == nil; {
 		next := time.After(followEvery)
 		more, err := f.round(ctx)
 		switch {
@@ -88,9 +111,20 @@ type round struct {
 	claims  []api.Claim
 }
 
-// round reports whether the next is due at once. An error loses at most its own page.
+// round reports whether the next is due at once. An error loses at most its own page and the next.
+//
+// Invariant: no page is kept for a later round, by when the peer may have been restored.
 func (f *follower) round(ctx context.Context) (more bool, err error) {
-	view, table := f.node.View(), f.node.Leases()
+	for more, err = f.copyNext(ctx); err == nil && f.ahead != nil; {
+		more, err = f.copyNext(ctx)
+	}
+	f.ahead = nil
+	return more, err
+}
+
+func (f *follower) copyNext(ctx context.Context) (more bool, err error) {
+	view, table, next := f.node.View(), f.node.Leases(), f.ahead
+	f.ahead = nil
 	if f.unread || !f.fenced {
 		if view, err = f.catchUp(ctx); err != nil {
 			return false, err
@@ -119,7 +153,12 @@ func (f *follower) round(ctx context.Context) (more bool, err error) {
 			}
 		}
 	}
-	page, err := r.fetch(ctx, &request)
+	if next == nil || !f.fenced || next.request.Seen != request.Seen {
+		next = r.fetch(ctx, request)
+	}
+	next.done.Wait()
+	page, err := &next.page, next.err
+	page.From = max(page.From, request.From) // More may have been fixed since it was asked for.
 	if err == nil {
 		err = r.mark(ctx, &request, page)
 	}
@@ -140,6 +179,11 @@ func (f *follower) round(ctx context.Context) (more bool, err error) {
 	case page.Cursor.Read == 0:
 		f.turn++
 		return false, nil
+	}
+	if f.backlog++; !page.More {
+		f.backlog = 0
+	} else if f.backlog&(f.backlog-1) != 0 { // The peer makes the next page while this one is stored. So rounds double in length.
+		f.ahead = r.fetch(ctx, LeasesRequest{Seen: page.Cursor, From: max(request.From, f.copy.From), Rest: request.Rest})
 	}
 	if err := r.copyLabels(ctx, page); err != nil {
 		return false, err
@@ -238,11 +282,14 @@ func (r *round) finish(ctx context.Context, clock hop.Time, request *LeasesReque
 	return more, nil
 }
 
-func (f *follower) fetch(ctx context.Context, request *LeasesRequest) (*LeasesPage, error) {
-	ctx, cancel := context.WithTimeout(ctx, roundTimeout)
-	defer cancel()
-	var page LeasesPage
-	return &page, f.ask(ctx, f.turn, request, &page)
+func (f *follower) fetch(ctx context.Context, request LeasesRequest) *fetching {
+	next, turn := &fetching{request: request}, f.turn
+	f.start(&next.done, func() {
+		ctx, cancel := context.WithTimeout(ctx, roundTimeout)
+		defer cancel()
+		next.err = f.ask(ctx, turn, &next.request, &next.page)
+	})
+	return next
 }
 
 // adopt records a peer's new ranges, unless they overlap another region's.
@@ -322,26 +369,43 @@ func (r *round) copyRoutes(table *lease.Table, page *LeasesPage, from hop.Time) 
 	}
 }
 
-// send sends the claims, with the rest of a request and the cursor in the last part.
+// send sends the claims, and the rest of a request with the cursor. If they take several requests, those are encoded at once. They share
+// a revision, since no claim is in two, and the cursor follows them.
 func (r *round) send(ctx context.Context, last api.LeaseRequest, copied *control.Copied) error {
-	for ; len(r.claims) > requestClaims; r.claims = r.claims[requestClaims:] {
-		if _, err := r.submit(ctx, api.LeaseRequest{Claims: r.claims[:requestClaims]}, nil); err != nil {
+	if last.Claims = r.claims; len(r.claims) > requestClaims {
+		var sent sync.WaitGroup
+		parts := slices.Collect(slices.Chunk(r.claims, requestClaims))
+		refusals := make([]*api.Error, len(parts))
+		r.copy.Revision, r.unread, last.Claims = r.copy.Revision+1, true, nil
+		for i := range parts {
+			r.start(&sent, func() { _, refusals[i] = r.submitAsIs(ctx, api.LeaseRequest{Claims: parts[i]}, nil) })
+		}
+		sent.Wait()
+		if err := r.refused(refusals...); err != nil {
 			return err
 		}
 	}
-	last.Claims = r.claims
 	_, err := r.submit(ctx, last, copied)
 	return err
 }
 
-// submit leaves the follower to take over again if a request may have been taken unanswered, or another follower has come.
 func (r *round) submit(ctx context.Context, request api.LeaseRequest, copied *control.Copied) (api.LeaseResponse, error) {
-	r.copy.Revision++
-	request.Source, request.Epoch, request.Revision, r.unread = r.source, r.copy.Epoch, r.copy.Revision, r.unread || len(request.Claims) > 0
-	answer, refusal := await(ctx, func(done func(api.LeaseResponse, *api.Error)) { r.node.SubmitCopy(request, copied, done) })
-	if refusal == nil {
-		return answer, nil
+	r.copy.Revision, r.unread = r.copy.Revision+1, r.unread || len(request.Claims) > 0
+	answer, refusal := r.submitAsIs(ctx, request, copied)
+	return answer, r.refused(refusal)
+}
+
+func (r *round) submitAsIs(ctx context.Context, request api.LeaseRequest, copied *control.Copied) (api.LeaseResponse, *api.Error) {
+	request.Source, request.Epoch, request.Revision = r.source, r.copy.Epoch, r.copy.Revision
+	return await(ctx, func(done func(api.LeaseResponse, *api.Error)) { r.node.SubmitCopy(request, copied, done) })
+}
+
+// refused leaves the follower to take over again if a request may have been taken unanswered, or another follower has come.
+func (r *round) refused(refusals ...*api.Error) (err error) {
+	for _, refusal := range refusals {
+		if refusal != nil {
+			r.fenced, err = r.fenced && refusal.Code == api.CodeInvalid, fmt.Errorf("this region refuses them: %w", refusal)
+		}
 	}
-	r.fenced = r.fenced && refusal.Code == api.CodeInvalid
-	return answer, fmt.Errorf("this region refuses them: %w", refusal)
+	return err
 }

@@ -33,7 +33,7 @@ type side struct {
 	// The rest is the follower's source. Lose says whether a request is lost, and whether its answer is.
 	progress hop.Time
 	epoch    uint64
-	listed   lease.Listing
+	listed   lease.Resync
 	copied   control.Copied
 	tooLate  int
 	// delayed delivers the last lost request after all.
@@ -47,6 +47,10 @@ func (s *side) Routing() api.Routing                                       { ret
 func (s *side) LeadsControl() bool                                         { return true }
 func (s *side) CatchUp(done func(*control.View, *api.Error))               { done(s.View(), nil) }
 func (s *side) ChangeRegion(_ control.RegionChange, done func(*api.Error)) { done(nil) }
+
+func (s *side) OrderRegion(_ api.RegionChange, _ control.RegionChange, refusal *api.Error, done func(*api.Error)) {
+	done(refusal)
+}
 
 func (s *side) apply(request *api.LeaseRequest) lease.Batch {
 	batch, err := s.table.PrepareRequest(request)
@@ -81,7 +85,7 @@ func (s *side) SubmitCopy(request api.LeaseRequest, copied *control.Copied, done
 	}
 	if !lost {
 		if request.Open {
-			s.epoch, s.listed, s.copied = s.epoch+1, lease.Listing{}, control.Copied{}
+			s.epoch, s.listed, s.copied = s.epoch+1, lease.Resync{}, control.Copied{}
 		}
 		if batch := s.apply(&request); s.listed != nil {
 			s.table.ListClaims(s.listed, &batch)

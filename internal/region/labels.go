@@ -35,10 +35,7 @@ func (r *round) copyLabels(ctx context.Context, page *LeasesPage) error {
 	for _, labels := range page.Labels {
 		want[labels.Service] = append(want[labels.Service], labels)
 	}
-	for source, labels := range view.Catalogue.All() {
-		if source != r.source {
-			continue
-		}
+	for _, labels := range view.Catalogue.SaidBy(r.source) {
 		if have[labels.Service] = append(have[labels.Service], labels); want[labels.Service] == nil {
 			want[labels.Service] = []api.ServiceLabels{{Service: labels.Service}}
 		}

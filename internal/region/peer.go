@@ -28,6 +28,8 @@ const (
 	watchEvery  = 20 * time.Millisecond
 	// beatTimeout frees the connection of a request that was lost. With no question waiting, silence takes as long.
 	beatTimeout = 2 * time.Second
+	// A call ends once busyNodes have refused it for their load. Asking all would multiply that by their number.
+	busyNodes = 2
 )
 
 // A Heartbeat is a region's answer to one.
@@ -292,8 +294,9 @@ type outcome struct {
 func (p *peer) call(ctx context.Context, turn uint32, path string, request, reply any, left func() bool, traffic *atomic.Int64) error {
 	list, err := p.usable(turn)
 	version, packed := p.spoken(p.lastHeard()), Pack(request)
-	outcomes := make(chan outcome, len(list))
-	for _, e := range list {
+	outcomes, busy := make(chan outcome, len(list)), 0
+	for i := 0; i < len(list) && busy < busyNodes; i++ {
+		e := list[i]
 		if problem := e.problem(); problem != nil {
 			err = fmt.Errorf("%s: %w", e.at, problem)
 			continue
@@ -311,6 +314,9 @@ func (p *peer) call(ctx context.Context, turn uint32, path string, request, repl
 		if err = p.wait(e, outcomes, reply, left); err == nil || ctx.Err() != nil || left != nil && left() {
 			cancel()
 			break
+		}
+		if api.CodeOf(err) == api.CodeOverloaded {
+			busy++
 		}
 		time.AfterFunc(beatTimeout, cancel) // A reply that is only late keeps its connection, and shows that the node is there.
 		err = fmt.Errorf("%s: %w", e.at, err)

@@ -2,6 +2,7 @@ package region
 
 import (
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
@@ -40,6 +42,23 @@ func TestNoPeerIsAskedBeforeItsOwnPeersAreKnown(t *testing.T) {
 	p.start(t.Context())
 	if last, err := p.heartbeat(); err == nil && len(last.Peers) == 0 {
 		t.Error("west may be asked, and nothing is known of north")
+	}
+}
+
+func TestACallGoesToTwoBusyNodesAtMost(t *testing.T) {
+	var asked atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		asked.Add(1)
+		w.WriteHeader(http.StatusTooManyRequests)
+		_ = json.NewEncoder(w).Encode(api.ErrorResponse{Error: api.Errorf(api.CodeOverloaded, "no")})
+	}))
+	defer server.Close()
+	p := &peer{link: &link{scheme: "http", client: server.Client()}}
+	for range 5 {
+		p.endpoints = append(p.endpoints, &endpoint{at: server.Listener.Addr().String()})
+	}
+	if err := p.call(t.Context(), 0, SharePath, Heartbeat{}, &Heartbeat{}, nil, new(atomic.Int64)); api.CodeOf(err) != api.CodeOverloaded || asked.Load() != busyNodes {
+		t.Errorf("%d nodes were asked, and gave %v", asked.Load(), err)
 	}
 }
 

@@ -24,7 +24,7 @@ type member struct {
 	*sim.Node
 	node    *node.Node
 	engine  *query.Engine
-	clients platform.Lane
+	clients platform.Executor
 }
 
 func newCluster(t *testing.T, seed uint64) *cluster {
@@ -60,7 +60,7 @@ func (c *cluster) start(m *member) {
 	if err != nil {
 		c.t.Fatalf("start %s: %v", m.Addr, err)
 	}
-	m.node, m.clients = n, env.NewLane("clients")
+	m.node, m.clients = n, env.NewExecutor("clients")
 	m.engine = query.New(query.Config{Node: n, Host: n.Host(), Now: env.Now, Resume: m.clients.Do})
 }
 

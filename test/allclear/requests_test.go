@@ -87,7 +87,9 @@ func (h *loggedHistory) logLine(r api.Request) {
 	r.Time = h.Now()
 	h.truth.AddRequestIn(api.Scope{}, r)
 	h.log.seen = append(h.log.seen, wire.RequestFrom(r))
-	h.ended[r.Time.Truncate(recompute.WindowLength).Unix()]++
+	if !r.Stalled {
+		h.ended[r.Time.Truncate(recompute.WindowLength).Unix()]++
+	}
 }
 
 func (h *loggedHistory) request() {
@@ -98,7 +100,10 @@ func (h *loggedHistory) request() {
 		Seconds: [...]float64{0, 0.25, 3, 40, 200, 4000}[h.Rand.IntN(6)], PrecisionSeconds: [...]float64{0, 0.001, 1}[h.Rand.IntN(3)],
 	}
 	if h.Chance(0.9) {
-		r.Backend = end()
+		r.Backend, r.Interrupted = end(), h.Chance(0.05)
+		if r.Stalled = h.Chance(0.02); h.Chance(0.2) {
+			r.SilentSeconds = [...]uint32{1, 30, 200, 4000}[h.Rand.IntN(4)]
+		}
 	}
 	h.logLine(r)
 }
@@ -374,15 +379,15 @@ func (s *shop) wantVictims(f query.Filter, want ...string) {
 	}
 }
 
-// wantRadius checks each ranked service's certainty and trouble.
-func (s *shop) wantRadius(service string, unlikely int, want map[string]string) {
+// wantRadius checks each ranked service's certainty and trouble. One more is always unlikely.
+func (s *shop) wantRadius(service string, want map[string]string) {
 	s.t.Helper()
 	a, got := s.blast(query.Filter{Callee: service}, 3), map[string]string{}
 	for _, d := range a.Ranked.Services {
 		got[d.Service] = fmt.Sprint(d.Certainty, " ", d.Trouble)
 	}
-	if !maps.Equal(got, want) || a.Ranked.Unlikely != unlikely {
-		s.t.Errorf("the radius of %s has %q and %d unlikely, want %q and %d", service, got, a.Ranked.Unlikely, want, unlikely)
+	if !maps.Equal(got, want) || a.Ranked.Unlikely != 1 {
+		s.t.Errorf("the radius of %s has %q and %d unlikely, want %q and 1", service, got, a.Ranked.Unlikely, want)
 	}
 }
 
@@ -407,7 +412,7 @@ func TestLogsNameTheCallersBehindAnIngress(t *testing.T) {
 		t.Errorf("the calls that no log shows are %+v", a.Failures)
 	}
 	s.wantVictims(query.Filter{})
-	s.wantRadius("checkout", 1, map[string]string{"web": "confirmed ", "mobile": "confirmed ", "cart": "confirmed ", "socket": "possible "})
+	s.wantRadius("checkout", map[string]string{"web": "confirmed ", "mobile": "confirmed ", "cart": "confirmed ", "socket": "possible "})
 }
 
 func TestErrorsFailAPairWhoseConnectionsAreSound(t *testing.T) {
@@ -418,7 +423,7 @@ func TestErrorsFailAPairWhoseConnectionsAreSound(t *testing.T) {
 	s.wantVictims(query.Filter{Caller: "web"}, "web>checkout true []")
 	s.wantVictims(query.Filter{Callee: "catalog"})
 	s.wantVictims(query.Filter{}, "checkout>database false []", "mobile>checkout true []", "web>checkout true []")
-	s.wantRadius("database", 1, map[string]string{
+	s.wantRadius("database", map[string]string{
 		"checkout": "confirmed failing", "web": "confirmed failing", "mobile": "confirmed failing", "cart": "confirmed ", "socket": "possible ",
 	})
 	series := answer(s.cluster, func(e *query.Engine, done func(*api.SeriesAnswer, *api.Error)) {
@@ -450,7 +455,7 @@ func TestClientsOfAnUpstreamWithNoBackendAreHitForItsLastOnes(t *testing.T) {
 		s.wantVictims(query.Filter{Callee: "ingress"}, "mobile>ingress true []", "web>ingress true []")
 		s.wantVictims(query.Filter{Caller: "web"}, "web>ingress true []")
 		s.wantVictims(query.Filter{Caller: "recs"})
-		s.wantRadius("checkout", 1, map[string]string{"web": "confirmed failing", "mobile": "confirmed failing", "cart": "confirmed ", "socket": "possible "})
+		s.wantRadius("checkout", map[string]string{"web": "confirmed failing", "mobile": "confirmed failing", "cart": "confirmed ", "socket": "possible "})
 	}
 }
 
@@ -467,7 +472,7 @@ func TestLogsShowThatFailedHealthChecksHurtNobody(t *testing.T) {
 	s.wantVictims(query.Filter{Callee: "checkout"}, "ingress>checkout false []", "mobile>checkout true []", "web>checkout true []")
 }
 
-func TestAFewErrorsBesideFailingRelaysAreNoAlarmAndNoAllClear(t *testing.T) {
+func TestAClientWithAFewErrorsIsHitBehindFailingRelays(t *testing.T) {
 	s, errors := newShop(t), 4
 	s.spareDead = true
 	s.Run(25 * time.Second)
@@ -477,10 +482,12 @@ func TestAFewErrorsBesideFailingRelaysAreNoAlarmAndNoAllClear(t *testing.T) {
 		}
 	}
 	s.Run(4 * time.Second)
-	s.wantVictims(query.Filter{Callee: "checkout"})
-	if a := s.edges(query.Filter{Callee: "checkout"}); a.Errors == 0 || !slices.ContainsFunc(a.Failing, func(f api.Failing) bool { return f.Relay && f.Ongoing }) {
-		t.Errorf("the answer has %d errors, and the rows %+v", a.Errors, a.Failing)
+	s.wantVictims(query.Filter{Callee: "checkout"}, "ingress>checkout false [web]")
+	if s.edges(query.Filter{Callee: "checkout"}).Errors == 0 {
+		t.Error("the answer has no errors")
 	}
+	s.Run(50 * time.Second) // The spare is still dead, but web's errors are over.
+	s.wantVictims(query.Filter{Callee: "checkout"})
 }
 
 func TestStrayErrorsDoNotMakeADeadSpareAnOutage(t *testing.T) {

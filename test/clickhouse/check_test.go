@@ -20,7 +20,7 @@ type row struct {
 
 // ownerIn looks an address up in an edition as the SQL does.
 func ownerIn(e edition) func(address uint32, t int64) uint64 {
-	flat, stretches := map[uint64]service{}, map[uint32][]stretch{}
+	flat, stretches := map[uint64]service{}, map[uint32][]ownerInterval{}
 	for i, key := range e.keys {
 		flat[key] = e.values[i]
 	}

@@ -53,15 +53,15 @@ type account struct {
 	touched  bool
 }
 
-// A stretch is a time [from, until) in which an address had one owner before, and has one now.
-type stretch struct {
+// An ownerInterval is a time [from, until) in which an address had one owner before, and has one now.
+type ownerInterval struct {
 	address     uint32
 	from, until int64
 	was, now    service
 }
 
 // appendStretches divides the times from open on.
-func (a *account) appendStretches(dst []stretch, open int64) []stretch {
+func (a *account) appendStretches(dst []ownerInterval, open int64) []ownerInterval {
 	cuts := append(make([]int64, 0, 16), open, never)
 	for _, h := range []history{a.was, a.now} {
 		for _, t := range h {
@@ -72,7 +72,7 @@ func (a *account) appendStretches(dst []stretch, open int64) []stretch {
 	cuts = slices.Compact(cuts)
 	first := len(dst)
 	for i, from := range cuts[:len(cuts)-1] {
-		s := stretch{a.address, from, cuts[i+1], a.was.ownerAt(from), a.now.ownerAt(from)}
+		s := ownerInterval{a.address, from, cuts[i+1], a.was.ownerAt(from), a.now.ownerAt(from)}
 		if last := len(dst) - 1; last >= first && dst[last].was == s.was && dst[last].now == s.now {
 			dst[last].until = s.until
 		} else {
@@ -155,14 +155,14 @@ type edition struct {
 	// movedBit, is looked up among the stretches.
 	keys      []uint64
 	values    []service
-	stretches []stretch
+	stretches []ownerInterval
 	// changed are the stretches whose flows must move.
-	changed []stretch
+	changed []ownerInterval
 }
 
 // publish returns an edition for flows from open on. Those still to come are from fresh on.
 func (l *ledger) publish(open, fresh int64) (e edition) {
-	var own []stretch
+	var own []ownerInterval
 	for _, a := range l.accounts {
 		own = a.appendStretches(own[:0], open)
 		a.was, a.touched = a.now, false

@@ -151,7 +151,7 @@ func (p *pipeline) correct(events []api.Event, complete time.Time, done func()) 
 	return nil
 }
 
-func (p *pipeline) retractions(changed []stretch, rounds int) []string {
+func (p *pipeline) retractions(changed []ownerInterval, rounds int) []string {
 	c := correction{base: p.open, threads: threadsFor(len(changed))}
 	c.start, _ = p.recording.Round(0)
 	for first := p.kept; first < rounds; first += roundsPerSearch {

@@ -117,7 +117,7 @@ func TestNeitherAnOutageNorAFrontChangesHowSureACallerOfAnUnroutedPortIs(t *test
 func TestAServiceBehindAFrontIsAPossibleCalleeOfItsCaller(t *testing.T) {
 	t.Parallel()
 	h := &incidentHistory{start: hoursAgo(1)}
-	c := &episode{layout: byGatewayFront, callers: 1, history: h, addresses: map[string]netip.Addr{}}
+	c := &episode{layout: byGatewayVirtualIP, callers: 1, history: h, addresses: map[string]netip.Addr{}}
 	c.lease()
 	c.relay(1200, 80, "caller0", "gw0", "pod0")
 	page := run(t, "callees", c.caller(0), "--to", h.play(t).Addr(0), "--from", stamp(h.at(1200)), "--to-time", stamp(h.at(settledEnd)))

@@ -81,7 +81,11 @@ func TestCallersAreFoundThroughAGatewayThatIsRoutedToAnotherRegions(t *testing.T
 	}
 	// Only west has "entry". Both have "inner", and west's has no route.
 	drained, entry, inner := lease(east, 90, "drained", api.RoleGateway), lease(west, 91, "entry", api.RoleGateway), lease(west, 92, "inner", api.RoleGateway)
-	lease(east, 92, "inner", api.RoleGateway)
+	// This proxy has no route, and relays to both.
+	ownInner, balancer := lease(east, 92, "inner", api.RoleGateway), lease(east, 94, "balancer", api.RoleProxy)
+	call(east, east.host("cart"), balancer, 80)
+	call(east, balancer, ownInner, 443)
+	call(east, balancer, inner, 443)
 	route(east, "drained", 1, "entry")
 	route(east, "drained", 2, "inner")
 	route(east, "drained", 3, "stock")
@@ -106,7 +110,7 @@ func TestCallersAreFoundThroughAGatewayThatIsRoutedToAnotherRegions(t *testing.T
 		for question, want := range map[string][]string{
 			"callee=checkout":                        {"cart [drained entry] 2"},
 			"callee=checkout&callee_region=west":     {"cart [drained entry] 2"},
-			"callee=search":                          {"web [] 1", "kiosk may by inner", "web may by inner"},
+			"callee=search":                          {"web [] 1", "cart may by balancer", "kiosk may by inner", "web may by inner"},
 			"callee=search&caller_region=west":       {"web may by inner"},
 			"callee=search&region=west":              {"counted_elsewhere"},
 			"callee=search&region=east":              {"web [] 1", "counted_elsewhere"},

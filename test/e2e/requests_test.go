@@ -237,3 +237,49 @@ func TestALogThatHasHadNoLineWatchesNothing(t *testing.T) {
 		}
 	}
 }
+
+// West counts the spans of its cart, and east the lines of its gateway, which west's web traces too.
+func TestASlowServiceIsOneRootInEveryRegion(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	all := startRegions(t, "east", "west")
+	join(all, 0)
+	east, west, s := all[0], all[1], newRegionScene(all)
+	gateway, stock := east.host("gateway"), east.host("stock")
+	slowed := func(client, called, backend netip.Addr, sampled bool) []api.Request {
+		requests := slices.Repeat(s.logs(0, 120, client, called, backend, 200), 3)
+		for i := range requests {
+			if requests[i].Sampled = sampled; !requests[i].Time.Before(s.at(90)) {
+				requests[i].Seconds = 1.5
+			}
+		}
+		return requests
+	}
+	sent := map[*region][]api.Request{
+		east: slowed(west.host("web"), gateway, stock, false),
+		west: slices.Concat(slowed(west.host("cart"), stock, stock, true), slowed(west.host("web"), gateway, gateway, true)),
+	}
+	for _, r := range all {
+		s.calls(1, r, "web", r.host("cart"), 0, 120, false)
+		r.awaitProbe()
+		ok[api.FlowResponse](r.cluster, "/v1/flows", api.FlowRequest{Source: "ingress", Run: "1", Seq: 1, Requests: sent[r], WatchingSince: s.start, CompleteBefore: s.at(120)})
+	}
+	s.send(120, all...)
+	span := during(s.start, s.at(120))
+	for _, r := range all {
+		var rows, roots []string
+		for _, e := range r.finalEdges(span + "&callee=stock").Edges {
+			rows = append(rows, fmt.Sprint(e.Caller, " ", e.Logged, " ", e.RequestRate))
+		}
+		wantRows(t, "stock's callers", rows, "cart {360 0 90 360} 0", "web {360 0 90 0} 3")
+		for _, o := range whole(r, "/v1/outages?"+span, func(a *api.OutagesAnswer) (api.Coverage, bool) { return a.Coverage, true }).Outages {
+			if o.Root {
+				roots = append(roots, fmt.Sprint(o.Service, " ", o.Kind, " ", o.Failed, " ", o.TotalVictims))
+			}
+		}
+		wantRows(t, "the roots", roots, "stock slow 180 2")
+		if out := run(t, "callers", "stock", "--from", stamp(s.start), "--to-time", stamp(s.at(120)), "--to", r.Addr(0)); !strings.Contains(out, "100.0% slow now") || !strings.Contains(out, "no all-clear") {
+			t.Error(out)
+		}
+	}
+}

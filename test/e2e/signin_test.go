@@ -54,7 +54,8 @@ func TestSignInFromALinkHoldsThroughAnIncident(t *testing.T) {
 		eventually(t, func() error { return admins[region].Post(t.Context(), path, body, new(any)) })
 	}
 	for i, name := range names {
-		post(i, api.RegionsPath, api.RegionChange{Action: "add", Name: names[1-i], At: regions[1-i].Addrs(), Token: regionsToken, CA: string(must(os.ReadFile(ca)))})
+		add := api.RegionChange{Action: "add", Name: names[1-i], At: regions[1-i].Addrs(), Token: regionsToken, CA: string(must(os.ReadFile(ca)))}
+		eventually(t, func() error { return admins[i].ChangeRegion(t.Context(), add) })
 		cart, db := netip.AddrFrom4([4]byte{10, byte(i), 0, 1}), netip.AddrFrom4([4]byte{10, byte(i), 0, 2})
 		post(i, "/v1/leases", api.LeaseRequest{Source: name, CompleteBefore: start.Add(time.Minute), Events: []api.Event{
 			{Kind: api.Acquire, Time: start, Address: cart, Workload: name + "-cart", Service: name + "-cart"},

@@ -24,7 +24,7 @@ const (
 	chainPorts   = 3   // From 80 up. The last never has a route.
 )
 
-// A chain has two callers, then fronts, machines, proxies and gateways, then three backends, which
+// A chain has two callers, then virtual IPs, machines, proxies and gateways, then three backends, which
 // call a store. Each port leads to later stages, by routes that move, and has outages and strays.
 type chain struct {
 	name     string
@@ -136,7 +136,7 @@ func (h *chainHistory) script(c *chain, at chainPort) {
 	}
 }
 
-// call adds the flows that probes see of one call. A front shows only if the call ends there.
+// call adds the flows that probes see of one call. A virtual IP shows only if the call ends there.
 func (h *chainHistory) call(c *chain, window, caller int, at chainPort) {
 	s := c.ports[at]
 	failed, next := h.random.Float64() < s.failing[window], s.next[window]
@@ -149,8 +149,8 @@ func (h *chainHistory) call(c *chain, window, caller int, at chainPort) {
 	}
 }
 
-// playChains sends a history that ends within the last five minutes, in which fronts have the given role, and whose last windows may be open.
-func playChains(t *testing.T, frontRole api.Role, open int) (*cluster, *chainHistory) {
+// playChains sends a history that ends within the last five minutes, in which virtual IPs have the given role, and whose last windows may be open.
+func playChains(t *testing.T, virtualIPRole api.Role, open int) (*cluster, *chainHistory) {
 	t.Helper()
 	t.Logf("-chain-seed %d", *chainSeed)
 	c := startCluster(t)
@@ -160,7 +160,7 @@ func playChains(t *testing.T, frontRole api.Role, open int) (*cluster, *chainHis
 	}
 	for i, e := range h.events {
 		if e.Role == api.RoleFront {
-			h.events[i].Role = frontRole
+			h.events[i].Role = virtualIPRole
 		}
 	}
 	ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: h.at(chainWindows - open), Events: h.events})
@@ -268,7 +268,7 @@ func (h *chainHistory) tally(from, to time.Time) map[dialled][2]int64 {
 func (r chainRange) checkTruth() {
 	outages := 0
 	for d, sum := range r.tally(r.from, r.to) {
-		// The flows that got through a front are not seen there, so its failures are only some of an unknown number.
+		// The flows that got through a virtual IP are not seen there, so its failures are only some of an unknown number.
 		if sum[1] < 20 || 2*sum[1] < sum[0] || strings.Contains(d.callee, "/vip") || strings.Contains(d.callee, "/node:") {
 			continue
 		}
@@ -314,7 +314,7 @@ func (r chainRange) checkRadius(c *chain) {
 	}
 }
 
-// Releases up to 0.4.1 had no role for a front.
+// Releases up to 0.4.1 had no role for a virtual IP.
 func TestEveryViewOfGeneratedChainsHasTheSameVictims(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()

@@ -16,7 +16,7 @@ type twinPorts struct {
 	ways    [2][]string
 	culprit string
 	retry   int
-	// canary means that the front's first port has a second backend, which gets no calls.
+	// canary means that the virtual IP's first port has a second backend, which gets no calls.
 	canary bool
 }
 
@@ -44,7 +44,7 @@ func TestGeneratedOutagesOfOnePortAreBehindTheSameMiddleboxInEveryView(t *testin
 	h.judge(t, func(i int, v *verdicts) { all[i].check(v) })
 }
 
-func withoutFronts(stops []string) []string {
+func withoutVirtualIPs(stops []string) []string {
 	return slices.DeleteFunc(slices.Clone(stops), func(s string) bool { return s == "vip" })
 }
 
@@ -55,7 +55,7 @@ func (h *incidentHistory) addTwins(seed uint64) twinPorts {
 		seed: seed, fault: []fault{givenUp, givenUp, jobEnded, oneOf(random, jobEnded, noFault)}[seed/n%4], gap: noGap, began: 900 + random.IntN(600), ended: historyEnd,
 		callers: 2, period: oneOf(random, 3.0, 6), history: h, addresses: map[string]netip.Addr{},
 	}
-	boxes := withoutFronts(c.ways[0][:len(c.ways[0])-1])
+	boxes := withoutVirtualIPs(c.ways[0][:len(c.ways[0])-1])
 	if slices.Equal(c.ways[0], c.ways[1]) { // Hops into a plain service have no port.
 		boxes = boxes[:len(boxes)-1]
 	}
@@ -80,15 +80,15 @@ func (h *incidentHistory) addTwins(seed uint64) twinPorts {
 	}
 	for at := 480.0; at < historyEnd; at += c.period {
 		c.callFirst(at)
-		c.relay(at, 81, append([]string{"caller1"}, withoutFronts(c.ways[1])...)...)
-		c.relayIf(int(at)%12 == 0, at, 82, append([]string{"tv"}, withoutFronts(third)...)...)
+		c.relay(at, 81, append([]string{"caller1"}, withoutVirtualIPs(c.ways[1])...)...)
+		c.relayIf(int(at)%12 == 0, at, 82, append([]string{"tv"}, withoutVirtualIPs(third)...)...)
 		c.relayIf(c.fault == jobEnded && int(at)%30 == 0, at, 80, "checker", c.ways[0][0])
 	}
 	return c
 }
 
 func (c twinPorts) callFirst(at float64) {
-	way := append([]string{"caller0"}, withoutFronts(c.ways[0])...)
+	way := append([]string{"caller0"}, withoutVirtualIPs(c.ways[0])...)
 	for n := 1; n < len(way) && (!c.down(at) || c.fault != jobEnded); n++ {
 		stopped := c.down(at) && way[n-1] == c.culprit
 		if !stopped || c.retry > 0 && int(at)%c.retry == 0 {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 )
 
 const (
@@ -21,7 +22,7 @@ func (r row) describe() string {
 // victim gives what a failing row says, and the service that its calls were for.
 func (r row) victim() (v victim, service string) {
 	v = victim{Caller: r.Caller, Via: r.Via, Since: r.Since, Until: r.Ended, Calls: r.Flows, Failed: &r.Failed, Relay: r.Relay}
-	if !r.Front {
+	if !r.VirtualIP {
 		return v, r.Callee
 	}
 	if v.RejectedAt = r.Callee; !strings.HasSuffix(r.Callee, "front") {
@@ -40,7 +41,7 @@ func (c *checker) checkFailing(a answer) {
 		if c.isOfAnEarlierEra(got.Since) {
 			continue
 		}
-		if got.Uncertain && !r.warns("target_unknown") || got.Front && !c.model.middlebox(got.Callee) && got.Callee != c.front() {
+		if got.Uncertain && !r.warns("target_unknown") || got.VirtualIP && !c.model.middlebox(got.Callee) && got.Callee != c.virtualIP() {
 			c.breach("failing-agrees", a.entry, "%s has the warnings %v", got.describe(), r.Warnings)
 		}
 		if got.Outage == "" {
@@ -76,20 +77,28 @@ func (d debt) isIn(r row) bool {
 	return v.Caller == d.caller && (service == d.service || r.Callee == d.service || slices.Contains(v.Via, d.service))
 }
 
+// beliesItsTimes reports whether a victim's row is ongoing though it ended before the range's last windows, or
+// is not though it lasts to the range's end. Windows that no probe has reached show no recovery, so they are not among the last.
+func (c *checker) beliesItsTimes(a answer, got row) bool {
+	watched := earlier(a.Question.To, later(c.statedEnd, c.endOf(time.Time{})))
+	over := !got.Ended.IsZero() && !got.Ended.After(watched.Add(-recentWindows*windowLength)) && a.settled
+	goesOn := got.Ended.IsZero() || !got.Ended.Before(a.Question.To)
+	return got.Ongoing && (over || got.Inconclusive) || !got.Ongoing && goesOn
+}
+
 func (c *checker) checkVictimRow(a answer, got row) {
 	c.counts["failing rows in outages"]++
-	if got.Front {
+	if got.VirtualIP {
 		c.counts["failing rows in front of their service"]++
 	}
 	v, service := got.victim()
 	if wrong := c.faultOf(a, v, service, true, false); wrong != "" || !got.Confirmed {
 		c.breach("failing-listed", a.entry, "%s: %s", got.describe(), wrong)
 	}
-	over, goesOn := !got.Ended.IsZero() && !got.Ended.After(a.Question.To.Add(-recentWindows*windowLength)) && a.settled, !got.Ended.Before(a.Question.To) || got.Ended.IsZero()
-	if got.Ongoing && (over || got.Inconclusive) || !got.Ongoing && goesOn {
+	if c.beliesItsTimes(a, got) {
 		c.breach("failing-listed", a.entry, "%s belies its own times", got.describe())
 	}
-	if !a.allFinal() || got.Front || service == c.front() || c.model.middlebox(service) || len(got.Via) > 0 || a.Reply.Windows[len(a.all)-1].Unwatched || got.RecentFlows+got.RecentFailed == 0 && !a.Question.wantsHop(got.hop()) {
+	if !a.allFinal() || got.VirtualIP || service == c.virtualIP() || c.model.middlebox(service) || len(got.Via) > 0 || a.Reply.Windows[len(a.all)-1].Unwatched || got.RecentFlows+got.RecentFailed == 0 && !a.Question.wantsHop(got.hop()) {
 		return
 	}
 	var recent toll
@@ -107,7 +116,7 @@ func (c *checker) checkUnjudged(a answer, got row) {
 	if got.Failed <= 0 || got.Failed > got.Flows || got.Ongoing == got.Inconclusive || got.Ongoing && got.Confirmed && a.Reply.Parking == nil {
 		c.breach("failing-agrees", a.entry, "%s is in no outage", got.describe())
 	}
-	if got.Front || got.Relay || got.Callee == c.front() {
+	if got.VirtualIP || got.Relay || got.Callee == c.virtualIP() {
 		v, service := got.victim()
 		if truth := c.tollOf(v.way(service), a.Question.From, a.Question.To); a.allFinal() && got.Failed > truth.failed {
 			c.breach("failing-listed", a.entry, "%s had %+v", got.describe(), truth)
@@ -133,7 +142,7 @@ func (c *checker) checkBehind(a answer, got row) {
 	went := map[string]bool{}
 	for start := from; start.Before(to); start = start.Add(windowLength) {
 		for w := range c.tolls(start) {
-			went[w.caller] = went[w.caller] || w.via != "" && (w.relay() == way{caller: got.Caller, service: service} || w.relay() == way{caller: got.Caller, service: got.Callee})
+			went[w.caller] = went[w.caller] || w.via != "" && (w.relay() == callerPath{caller: got.Caller, service: service} || w.relay() == callerPath{caller: got.Caller, service: got.Callee})
 		}
 	}
 	for _, caller := range got.Behind {
@@ -164,16 +173,16 @@ func (r *reply) pairs() map[confirmedPair]toll {
 func (c *checker) checkNoAllClear(a answer) {
 	r := &a.Reply
 	for p, t := range r.pairs() {
-		for _, e := range r.Edges { // A middlebox's refusals count among the calls that it took, and a front's among its backends'.
-			if e.Caller == p.caller && (slices.Contains(e.Via, p.callee) || p.callee == c.front() && strings.HasSuffix(e.Callee, "-backend")) {
+		for _, e := range r.Edges { // A middlebox's refusals count among the calls that it took, and a virtual IP's among its backends'.
+			if e.Caller == p.caller && (slices.Contains(e.Via, p.callee) || p.callee == c.virtualIP() && strings.HasSuffix(e.Callee, "-backend")) {
 				t.calls += e.Flows
 			}
 		}
 		odds := 1e-3
-		if p.callee == c.front() { // They are shared among its three ports.
+		if p.callee == c.virtualIP() { // They are shared among its three ports.
 			odds = 1e-7
 		}
-		if 100*t.failed < failingShare*t.calls || !t.isBeyondChance(odds) || p.callee == c.front() && a.Question.Callee != "" {
+		if 100*t.failed < failingShare*t.calls || !t.isBeyondChance(odds) || p.callee == c.virtualIP() && a.Question.Callee != "" {
 			continue
 		}
 		c.counts["pairs that had to have a failing row"]++

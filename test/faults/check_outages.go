@@ -12,7 +12,9 @@ import (
 // datedWithin is how far an outage's times may be from those of its fault.
 const datedWithin = 2 * windowLength
 
-func (v victim) way(service string) way { return way{v.Caller, strings.Join(v.Via, ">"), service} }
+func (v victim) way(service string) callerPath {
+	return callerPath{v.Caller, strings.Join(v.Via, ">"), service}
+}
 
 func (v victim) String() string {
 	failed := "no failures of its own"
@@ -74,7 +76,7 @@ func (c *checker) checkListedOutages(a answer) {
 	for _, due := range c.dueIn(a) {
 		if !slices.ContainsFunc(a.Reply.Outages, func(o outage) bool {
 			return o.Service == due.service && covers(o.Since, o.Until, due.start) && (due.caller == "" ||
-				slices.ContainsFunc(o.Victims, func(v victim) bool { return v.way(o.Service) == due.way && covers(v.Since, v.Until, due.start) }))
+				slices.ContainsFunc(o.Victims, func(v victim) bool { return v.way(o.Service) == due.callerPath && covers(v.Since, v.Until, due.start) }))
 		}) {
 			c.breach("outage-listed", a.entry, "%v is in no outage", due)
 		}
@@ -136,7 +138,7 @@ func (c *checker) faultOf(a answer, v victim, service string, released, isFinal 
 	}
 	var lost int
 	if released {
-		lost = c.tollOf(way{caller: v.Caller, service: unattributed}, v.Since, end).failed
+		lost = c.tollOf(callerPath{caller: v.Caller, service: unattributed}, v.Since, end).failed
 	}
 	// The flows of open windows may have other owners than they will, but only a settled one shows that a path is no ghost.
 	open := !isFinal && (end.After(settled) || r.Stale)
@@ -174,7 +176,7 @@ func (c *checker) faultOf(a answer, v victim, service string, released, isFinal 
 // checkEnded holds a final outage's counts to its service's calls, and its times to its fault's.
 func (c *checker) checkEnded(a answer, o *outage) {
 	c.counts["final outages in answers"]++
-	all := way{service: o.Service}
+	all := callerPath{service: o.Service}
 	if truth := c.tollOf(all, o.Since, o.Until); !o.Released && !o.ClosedPort && o.Service != unattributed &&
 		(o.Calls-o.Failed != truth.good() || o.Failed > truth.failed || o.Failed < truth.failed && o.Failed < truth.failed-c.closedOf(all, o.Since, o.Until)) {
 		c.breach("outage-true", a.entry, "%s, had %+v", o.title(), truth)
@@ -214,12 +216,12 @@ func (c *checker) checkEnded(a answer, o *outage) {
 
 // A debt is a way that a fault harmed in a window, so plainly that answers must say so once the calls have been acknowledged.
 type debt struct {
-	way
+	callerPath
 	start, acknowledged time.Time
 }
 
 func (d debt) String() string {
-	return fmt.Sprintf("%+v, harmed at %s and acknowledged by %s,", d.way, stamp(d.start), stamp(d.acknowledged))
+	return fmt.Sprintf("%+v, harmed at %s and acknowledged by %s,", d.callerPath, stamp(d.start), stamp(d.acknowledged))
 }
 
 // debts gives a window's.
@@ -228,8 +230,8 @@ func (c *checker) debts(start time.Time) []debt {
 	if w.debts != nil {
 		return w.debts
 	}
-	tolls, sofar, due := c.tolls(start), map[way]int{}, map[way]time.Time{}
-	enough := func(to way) int {
+	tolls, sofar, due := c.tolls(start), map[callerPath]int{}, map[callerPath]time.Time{}
+	enough := func(to callerPath) int {
 		if t := tolls[to]; t.harmed == t.calls {
 			return enoughInARow
 		}
@@ -240,7 +242,7 @@ func (c *checker) debts(start time.Time) []debt {
 	slices.SortFunc(shares, func(a, b share) int { return storedAt(a).Compare(storedAt(b)) })
 	for _, s := range shares {
 		for h, n := range s.failed {
-			for _, to := range []way{c.wayOf(h), {service: c.wayOf(h).service}} {
+			for _, to := range []callerPath{c.wayOf(h), {service: c.wayOf(h).service}} {
 				if c.isPlanted(h, start) && h.callee != unattributed {
 					if sofar[to] += n; sofar[to] >= enough(to) && due[to].IsZero() {
 						due[to] = storedAt(s)
@@ -267,7 +269,7 @@ func (c *checker) dueIn(a answer) (due []debt) {
 	settled, final := c.judgedBefore(a.entry)
 	for _, start := range a.all {
 		for _, d := range c.debts(start) {
-			steady := d.caller == "" && r.Parking == nil && settled.After(c.Start) && (d.service == c.Prefix+"db" || d.service == c.frontTarget(firstFrontPort+1))
+			steady := d.caller == "" && r.Parking == nil && settled.After(c.Start) && (d.service == c.Prefix+"db" || d.service == c.virtualIPTarget(firstVirtualIPPort+1))
 			known := start.Before(final) || d.acknowledged.Before(a.reach(c.ClockError)) && (start.Before(settled) || steady)
 			if known && !r.Stale && !r.Partial && matches(q.Callee, d.service) && matches(q.Caller, d.caller) {
 				due = append(due, d)

@@ -121,7 +121,7 @@ func (c *checker) checkUnparked(a answer) {
 	direct := func(h hop) bool {
 		return a.Question.wantsHop(h) && !c.model.middlebox(h.caller) && !c.model.middlebox(h.callee)
 	}
-	addPairs := func(sum, hops map[hop]int) { // A hop into a front has a port, and its edge has none.
+	addPairs := func(sum, hops map[hop]int) { // A hop into a virtual IP has a port, and its edge has none.
 		for h, n := range hops {
 			if h.port = 0; direct(h) {
 				sum[h] += n

@@ -116,7 +116,7 @@ func (c *fleetChecker) checkEra(a *era) {
 		return m
 	})
 	a.findClosedPorts() // The fleet's checks only read an era.
-	a.tollOf(way{}, a.Start, a.endOf(time.Time{}))
+	a.tollOf(callerPath{}, a.Start, a.endOf(time.Time{}))
 	a.place()
 	a.checkConfirmedByPlace()
 	if a.export != nil { // If not, the era never ended, which has broken another promise.

@@ -61,11 +61,11 @@ func (e edge) possibleCall(reason string) possibleCall {
 	return possibleCall{e.caller, e.callee, first, reason}
 }
 
-// possibleCalls gives those that a glimpse is in the answer to a question: where it ended, and beyond a front.
+// possibleCalls gives those that a glimpse is in the answer to a question: where it ended, and beyond a virtual IP.
 func (c *checker) possibleCalls(q *question, start time.Time, s glimpse) (calls []possibleCall) {
 	edges, _ := c.model.collapse(start, map[hop]int{s.hop: 1}, c.window(start).hops, c.window(start).refused)
-	if s.callee == c.front() && q.Caller+q.Callee != "" {
-		edges[edge{caller: s.caller, callee: c.frontTarget(s.port)}] = 1
+	if s.callee == c.virtualIP() && q.Caller+q.Callee != "" {
+		edges[edge{caller: s.caller, callee: c.virtualIPTarget(s.port)}] = 1
 	}
 	for e := range edges {
 		if q.wantsEdge(e) {

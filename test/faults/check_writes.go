@@ -109,6 +109,9 @@ func (c *checker) checkBatches(entries []entry) {
 				seen[r.hop()] = later(seen[r.hop()], e.Question.From.Add(windowLength)) // Every window is asked for by itself too.
 			}
 		}
+		if e.Batch != nil {
+			c.statedEnd = later(c.statedEnd, e.Batch.CompleteBefore)
+		}
 		if b := e.Batch; b != nil && len(b.Flows) > 0 {
 			id := batchID{b.Source, b.Run, b.Seq, b.Flows[0].Dst}
 			if c.batches[id] == nil {

@@ -101,7 +101,7 @@ func (c *claimant) scope() (scope []string) {
 	for i := range claimedAddresses {
 		scope = append(scope, claimedAddress(i).String())
 	}
-	for _, claim := range c.frontClaims(c.Start) {
+	for _, claim := range c.virtualIPClaims(c.Start) {
 		if claim.Address != "" && c.index == 0 {
 			scope = append(scope, claim.Address)
 		}

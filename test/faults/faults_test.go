@@ -67,7 +67,7 @@ func sample(entries []entry) (kept []entry) {
 	}
 	for i, e := range entries {
 		if q := e.Question; q == nil && e.Tiding == nil || q != nil && (q.To.IsZero() || q.Closing && e.Node == last || !q.Closing && (i%10 == 0 || e.Reply.warns("not_observed", "leases_pending")) ||
-			i%3 == 0 && slices.ContainsFunc(e.Reply.Failing, func(r row) bool { return r.Front })) {
+			i%3 == 0 && slices.ContainsFunc(e.Reply.Failing, func(r row) bool { return r.VirtualIP })) {
 			kept = append(kept, e)
 		}
 	}

@@ -64,8 +64,8 @@ func (f *fleet) service(i int) string { return fmt.Sprintf("%ss%d", f.Prefix, i%
 func (f *fleet) marker(i int) string  { return fmt.Sprintf("%smark%d", f.Prefix, i) }
 
 func (f *fleet) services() []string {
-	names := []string{f.Prefix + "gateway", f.Prefix + "proxy", f.Prefix + "db", f.tally(), f.front()}
-	for _, name := range frontBackends {
+	names := []string{f.Prefix + "gateway", f.Prefix + "proxy", f.Prefix + "db", f.tally(), f.virtualIP()}
+	for _, name := range virtualIPBackends {
 		names = append(names, f.Prefix+name)
 	}
 	for i := range serviceCount {

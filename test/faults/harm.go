@@ -18,8 +18,8 @@ const (
 	highestUsual = 0.02
 )
 
-// A way is a caller's path into a service. One with no caller stands for all of the service's own flows.
-type way struct{ caller, via, service string }
+// A callerPath is a caller's path into a service. One with no caller stands for all of the service's own flows.
+type callerPath struct{ caller, via, service string }
 
 // A toll is the calls of a way. Those that fail on a way through middleboxes do so at the first.
 type toll struct{ calls, failed, harmed int }
@@ -43,7 +43,7 @@ func logFactorial(n float64) float64 {
 	return log
 }
 
-// isPlanted reports whether the workload makes a hop's flows fail in a window, beyond its background. See flows, frontCall and content.
+// isPlanted reports whether the workload makes a hop's flows fail in a window, beyond its background. See flows, virtualIPCall and content.
 func (p plan) isPlanted(h hop, start time.Time) bool {
 	switch caller, callee := strings.TrimPrefix(h.caller, p.Prefix), strings.TrimPrefix(h.callee, p.Prefix); {
 	case callee == "db" || caller == "proxy" || callee == "tally":
@@ -51,59 +51,61 @@ func (p plan) isPlanted(h hop, start time.Time) bool {
 	case caller == "gateway" || callee == "proxy":
 		return start.Unix()/10%4 == 0
 	case callee == "front":
-		return h.port != firstFrontPort
+		return h.port != firstVirtualIPPort
 	}
 	return false
 }
 
 // isAimedAt reports whether faults are meant for a service. Others only get some of those calls as they take over an address.
 func (p plan) isAimedAt(service string) bool {
-	return slices.Contains([]string{"db", "s1", "s2", "s3", "s7", "proxy", "tally", "front", frontBackends[1]}, strings.TrimPrefix(service, p.Prefix))
+	return slices.Contains([]string{"db", "s1", "s2", "s3", "s7", "proxy", "tally", "front", virtualIPBackends[1]}, strings.TrimPrefix(service, p.Prefix))
 }
 
-// wayOf gives a hop's. A call that the front rejects was meant for its port's backend.
-func (p plan) wayOf(h hop) way {
-	if h.callee == p.front() {
-		return way{caller: h.caller, service: p.frontTarget(h.port)}
+// wayOf gives a hop's. A call that the virtual IP rejects was meant for its port's backend.
+func (p plan) wayOf(h hop) callerPath {
+	if h.callee == p.virtualIP() {
+		return callerPath{caller: h.caller, service: p.virtualIPTarget(h.port)}
 	}
-	return way{caller: h.caller, service: h.callee}
+	return callerPath{caller: h.caller, service: h.callee}
 }
 
 // relay gives the last step of a way through middleboxes.
-func (w way) relay() way {
-	return way{caller: w.via[strings.LastIndex(w.via, ">")+1:], service: w.service}
+func (w callerPath) relay() callerPath {
+	return callerPath{caller: w.via[strings.LastIndex(w.via, ">")+1:], service: w.service}
 }
 
 // entry gives the first.
-func (w way) entry() way { return way{caller: w.caller, service: strings.Split(w.via, ">")[0]} }
+func (w callerPath) entry() callerPath {
+	return callerPath{caller: w.caller, service: strings.Split(w.via, ">")[0]}
+}
 
 // tolls gives those of every way in a window.
-func (c *checker) tolls(start time.Time) map[way]toll {
+func (c *checker) tolls(start time.Time) map[callerPath]toll {
 	w := c.window(start)
 	if w.tolls != nil {
 		return w.tolls
 	}
-	w.tolls = map[way]toll{}
-	add := func(to way, t toll) { w.tolls[to] = w.tolls[to].plus(t) }
+	w.tolls = map[callerPath]toll{}
+	add := func(to callerPath, t toll) { w.tolls[to] = w.tolls[to].plus(t) }
 	for h, n := range w.hops {
 		t := toll{calls: n, failed: w.failed.hops[h]}
 		if c.isPlanted(h, start) {
 			t.harmed = t.failed
 		}
 		add(c.wayOf(h), t)
-		add(way{service: c.wayOf(h).service}, t)
+		add(callerPath{service: c.wayOf(h).service}, t)
 	}
 	for e, n := range w.edges {
 		stops := append(strings.Split(e.via, ">"), e.callee)
 		for i := 1; e.via != "" && i < len(stops); i++ {
-			add(way{e.caller, strings.Join(stops[:i], ">"), stops[i]}, toll{calls: n, failed: w.failed.edges[e]})
+			add(callerPath{e.caller, strings.Join(stops[:i], ">"), stops[i]}, toll{calls: n, failed: w.failed.edges[e]})
 		}
 	}
 	return w.tolls
 }
 
 // tollOf sums a way's over [from, to).
-func (c *checker) tollOf(w way, from, to time.Time) (sum toll) {
+func (c *checker) tollOf(w callerPath, from, to time.Time) (sum toll) {
 	for start := later(from, c.Start); start.Before(earlier(to, c.newestFlow.Add(1))); start = start.Add(windowLength) {
 		sum = sum.plus(c.tolls(start)[w])
 	}
@@ -111,7 +113,7 @@ func (c *checker) tollOf(w way, from, to time.Time) (sum toll) {
 }
 
 // harmedSpan gives the start of the first window of [from, to) in which a fault harmed a way, and the end of the last.
-func (c *checker) harmedSpan(w way, from, to time.Time) (first, last time.Time) {
+func (c *checker) harmedSpan(w callerPath, from, to time.Time) (first, last time.Time) {
 	for start := from; start.Before(to); start = start.Add(windowLength) {
 		if c.tolls(start)[w].harmed > 0 {
 			if last = start.Add(windowLength); first.IsZero() {
@@ -123,7 +125,7 @@ func (c *checker) harmedSpan(w way, from, to time.Time) (first, last time.Time) 
 }
 
 // closedOf counts a way's failures in [from, to) at ports at which the service had yet to answer. Nobody's address is any port's.
-func (c *checker) closedOf(w way, from, to time.Time) (failed int) {
+func (c *checker) closedOf(w callerPath, from, to time.Time) (failed int) {
 	if w.service == unattributed || w.service == c.tallyName {
 		return c.tollOf(w, from, to).failed
 	}
@@ -156,11 +158,11 @@ func (c *checker) findClosedPorts() {
 			}
 		}
 	}
-	c.closed = map[way][]time.Time{}
+	c.closed = map[callerPath][]time.Time{}
 	for h, starts := range failed {
 		for _, start := range starts {
 			if w := c.wayOf(h); w.service == h.callee && !covers(cmp.Or(answered[target{h.callee, h.port}], start.Add(1)), time.Time{}, start) {
-				c.closed[w], c.closed[way{service: w.service}] = append(c.closed[w], start), append(c.closed[way{service: w.service}], start)
+				c.closed[w], c.closed[callerPath{service: w.service}] = append(c.closed[w], start), append(c.closed[callerPath{service: w.service}], start)
 			}
 		}
 	}

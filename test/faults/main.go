@@ -1,6 +1,6 @@
 // Faults checks leasemap's promises from outside. It plays a small fleet through the JSON API
 // while nodes fail, records all that its clients send and get back, and checks the record
-// against its own recomputation. docs/promises.md says how to run it.
+// against its own recomputation. README.md says how to run it.
 package main
 
 import (

@@ -10,13 +10,13 @@ import (
 
 // A model works out owners, hops and edges the slow way, straight from the rules.
 type model struct {
-	leases  map[place][]fact
-	tenures map[place][]tenure // Oldest first.
-	claimed map[place][]heldClaim
-	fronts  map[string]bool
-	lengths []int // Of the prefixes, longest first.
-	routes  []fact
-	roles   map[string]string // No service of the fleet changes its role.
+	leases     map[place][]fact
+	tenures    map[place][]tenure // Oldest first.
+	claimed    map[place][]heldClaim
+	virtualIPs map[string]bool
+	lengths    []int // Of the prefixes, longest first.
+	routes     []fact
+	roles      map[string]string // No service of the fleet changes its role.
 	// rangeless has the times in which a restore has left a range without an owner.
 	rangeless map[place][]period
 }
@@ -34,7 +34,7 @@ type edge struct {
 func newModel(verdicts map[statement]time.Time, claimed map[place][]heldClaim) *model {
 	m := &model{
 		leases: map[place][]fact{}, tenures: map[place][]tenure{},
-		claimed: claimed, fronts: map[string]bool{}, roles: map[string]string{},
+		claimed: claimed, virtualIPs: map[string]bool{}, roles: map[string]string{},
 	}
 	for s, effective := range verdicts {
 		if s.Kind == "route" {
@@ -53,7 +53,7 @@ func newModel(verdicts map[statement]time.Time, claimed map[place][]heldClaim) *
 	for at, all := range claimed {
 		m.lengths = append(m.lengths, at.prefix.Bits())
 		for _, h := range all {
-			m.fronts[h.Service] = h.Role == "front"
+			m.virtualIPs[h.Service] = h.Role == "front"
 		}
 	}
 	slices.SortFunc(m.lengths, func(a, b int) int { return b - a })
@@ -88,7 +88,7 @@ func (m *model) hop(from site, f flow) (hop, bool) {
 	var h hop
 	h.caller, _ = m.owner(from.place(src.Addr().String()), f.Time)
 	h.callee, _ = m.owner(from.place(dst.Addr().String()), f.Time)
-	if m.middlebox(h.callee) || m.fronts[h.callee] {
+	if m.middlebox(h.callee) || m.virtualIPs[h.callee] {
 		h.port = int(dst.Port())
 	}
 	return h, true

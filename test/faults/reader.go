@@ -153,7 +153,7 @@ func (w *workload) readEverything(ctx context.Context, end time.Time, closing bo
 		}
 		for at := windowOf(w.Start); at.Before(end); at = at.Add(windowLength) {
 			database := question{Path: "edges", Callee: w.Prefix + "db", Closing: closing}
-			backend := question{Path: "edges", Callee: w.frontTarget(firstFrontPort + 1), Closing: closing}
+			backend := question{Path: "edges", Callee: w.virtualIPTarget(firstVirtualIPPort + 1), Closing: closing}
 			for _, q := range []question{whole, database, backend, outages} {
 				if !w.readFinal(ctx, node, q, at, at.Add(windowLength)) {
 					return

@@ -40,12 +40,8 @@ func TestPromisesHoldAcrossRegions(t *testing.T) {
 	for _, p := range fleetPlants {
 		t.Run("the checker notices "+p.name, func(t *testing.T) {
 			t.Parallel()
-			spoilt := *c
-			spoilt.checker, spoilt.tidings, spoilt.sought = blankChecker(c.plan), nil, p.promise
-			for _, e := range c.tidings {
-				spoilt.tidings = append(spoilt.tidings, &p.into([]entry{*e})[0])
-			}
-			if spoilt.checkFleet(p.into(outer)); len(spoilt.breaches[p.promise]) == 0 {
+			// By chance, the sample may lack the answers that a plant can spoil.
+			if !c.notices(p, outer) && !c.notices(p, c.outer) {
 				t.Errorf("%q seems kept", p.promise)
 			}
 		})
@@ -59,6 +55,17 @@ func TestPromisesHoldAcrossRegions(t *testing.T) {
 			}
 		})
 	}
+}
+
+// notices reports whether a plant in some sound entries of no era breaks its promise.
+func (c *fleetChecker) notices(p plant, outer []entry) bool {
+	spoilt := *c
+	spoilt.checker, spoilt.tidings, spoilt.sought = blankChecker(c.plan), nil, p.promise
+	for _, e := range c.tidings {
+		spoilt.tidings = append(spoilt.tidings, &p.into([]entry{*e})[0])
+	}
+	spoilt.checkFleet(p.into(outer))
+	return len(spoilt.breaches[p.promise]) > 0
 }
 
 // playThreeRegions returns the record's file. Nodes fail during each fault, so no rule depends on the machine's speed.

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestChanceIsTheBinomialTail(t *testing.T) {
@@ -17,6 +19,23 @@ func TestChanceIsTheBinomialTail(t *testing.T) {
 		{toll{calls: 1000, failed: 1}, 0.5, false}, {toll{}, 0.5, false},
 	} {
 		if c.isBeyondChance(c.odds) != c.beyond {
+			t.Errorf("%+v", c)
+		}
+	}
+}
+
+func TestARowIsOverOnlyAfterWindowsThatWereWatched(t *testing.T) {
+	at := func(second int) time.Time { return time.Unix(1_000_000+int64(second), 0).UTC() }
+	probed := checker{newestFlow: at(85), statedEnd: at(100)}
+	for _, c := range []struct {
+		to, ended      int
+		ongoing, wrong bool
+	}{
+		{100, 70, true, true}, {100, 80, true, false}, {100, 80, false, false}, {100, 100, false, true},
+		{60, 30, true, true}, {130, 70, true, true}, {130, 80, true, false}, {130, 100, true, false},
+	} {
+		a := answer{entry: &entry{Question: &question{To: at(c.to)}}, settled: true}
+		if probed.beliesItsTimes(a, row{Ended: at(c.ended), Ongoing: c.ongoing}) != c.wrong {
 			t.Errorf("%+v", c)
 		}
 	}
@@ -93,12 +112,12 @@ func eachVictimRow(change func(*row)) func(*entry) bool {
 	})
 }
 
-func atFront(r row) bool { return r.Front && strings.HasSuffix(r.Callee, "front") }
-func atProxy(r row) bool { return strings.HasSuffix(r.Callee, "proxy") }
+func atVirtualIP(r row) bool { return r.VirtualIP && strings.HasSuffix(r.Callee, "front") }
+func atProxy(r row) bool     { return strings.HasSuffix(r.Callee, "proxy") }
 
 func eachRejection(change func(*row)) func(*entry) bool {
 	return eachFailing(finalEdges, func(r *row) {
-		if atFront(*r) {
+		if atVirtualIP(*r) {
 			change(r)
 		}
 	})
@@ -110,7 +129,11 @@ var verdictPlants = []plant{
 		return ofService("s1")(o) || ofService("s2")(o) || ofService("s3")(o) // By chance, one may have too few failures to be due.
 	})},
 	{"an outage that the front hides", "outage-listed", withoutOutages(anyAnswer, ofService("quiet-backend"))},
-	{"an outage that open windows hide", "outage-listed", withoutOutages(openAnswer, func(outage) bool { return true })},
+	{"an outage that open windows hide", "outage-listed", when(anyAnswer, func(e *entry) {
+		for i, o := range e.Reply.Outages { // Each still covers its settled windows.
+			e.Reply.Outages[i].Until = earlier(cmp.Or(o.Until, e.Reply.SettledBefore), e.Reply.SettledBefore)
+		}
+	})},
 	{"a victim that is hidden", "outage-listed", withoutVictims(func(v victim) bool { return v.Relay })},
 	{"hidden victims behind a middlebox", "outage-listed", withoutVictims(func(v victim) bool { return v.Failed == nil })},
 	{"a victim that is dated too late", "outage-listed", eachVictim(anyAnswer, func(v *victim) { v.Since = v.Since.Add(windowLength) })},
@@ -133,6 +156,11 @@ var verdictPlants = []plant{
 		}
 	})},
 	{"a victim behind a relay that it never used", "victims-true", eachVictim(anyAnswer, func(v *victim) {
+		if v.Failed == nil {
+			v.Via = []string{"elsewhere"}
+		}
+	})},
+	{"a victim that passes a middlebox twice", "victims-true", eachVictim(anyAnswer, func(v *victim) {
 		if v.Failed == nil {
 			v.Via = append(slices.Clip(v.Via), v.Via[0])
 		}
@@ -163,7 +191,7 @@ var verdictPlants = []plant{
 	{"an outage that is called over", "failing-listed", eachVictimRow(func(r *row) { r.Ongoing = false })},
 	{"a recent failure that is left out", "failing-listed", eachVictimRow(func(r *row) { r.RecentFailed-- })},
 	{"a row that is dated too late", "failing-listed", eachVictimRow(func(r *row) { r.Since = r.Since.Add(windowLength) })},
-	{"hidden rejections", "failing-listed", withoutRows(finalEdges, atFront)},
+	{"hidden rejections", "failing-listed", withoutRows(finalEdges, atVirtualIP)},
 	{"rejections for the wrong target", "failing-listed", eachRejection(func(r *row) { r.Targets = []string{"x"} })},
 	{"rejections that open windows hide", "failing-agrees", withoutRows(openEdges, func(r row) bool { return strings.HasSuffix(r.Callee, "front") })},
 	{"hidden refusals at a proxy", "failing-listed", withoutRows(finalEdges, func(r row) bool { return atProxy(r) || len(r.Via) > 0 })},
@@ -175,7 +203,7 @@ var verdictPlants = []plant{
 	})},
 	{"hidden callers behind a middlebox", "failing-listed", eachVictimRow(func(r *row) { r.Behind = nil })},
 	{"a caller that is called hit and was not", "failing-listed", eachVictimRow(func(r *row) { r.Behind = append(slices.Clip(r.Behind), "x") })},
-	{"a callee that is called a front", "failing-agrees", eachFailing(finalEdges, func(r *row) { r.Front = true })},
+	{"a callee that is called a front", "failing-agrees", eachFailing(finalEdges, func(r *row) { r.VirtualIP = true })},
 	{"a row that is uncertain with no warning", "failing-agrees", eachFailing(finalEdges, func(r *row) { r.Uncertain = true })},
 	{"an alarm that no outage has", "failing-agrees", eachFailing(finalEdges, func(r *row) { r.Outage = "" })},
 	{"a failure too many in no outage", "failing-agrees", eachFailing(openEdges, func(r *row) { r.Failed++ })},

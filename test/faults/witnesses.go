@@ -32,7 +32,7 @@ func uncountedRecord(at time.Time) flow {
 	case n < 45:
 		f.Dst = endpoint(gatewayAddress, steadyPort)
 	case n < 60:
-		f.Dst = endpoint(frontAddress, firstFrontPort+rand.IntN(len(frontBackends)))
+		f.Dst = endpoint(virtualIPAddress, firstVirtualIPPort+rand.IntN(len(virtualIPBackends)))
 	}
 	f.Failed = f.sort() != undirected && chance(0.2)
 	return f

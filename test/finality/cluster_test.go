@@ -29,8 +29,8 @@ type cluster struct {
 	*sim.World
 	nodes []*node.Node
 	hosts []*sim.Node
-	// doors has the lane on which each node takes requests, so that they wait out a pause.
-	doors []platform.Lane
+	// endpoints has the executor on which each node takes requests, so that they wait out a pause.
+	endpoints []platform.Executor
 	// expected has the senders that the next founding awaits.
 	expected *control.Expected
 	// cutOff has the cuts that the nodes can tell from a stopped peer.
@@ -52,10 +52,10 @@ func startExpecting(t *testing.T, expected *control.Expected) *cluster {
 func (c *cluster) wait(d time.Duration) { c.World.Run(d) }
 
 func (c *cluster) boot(create bool) {
-	c.nodes, c.doors = nil, nil
+	c.nodes, c.endpoints = nil, nil
 	for _, host := range c.hosts {
-		n, door := c.bootOne(host)
-		c.nodes, c.doors = append(c.nodes, n), append(c.doors, door)
+		n, endpoint := c.bootOne(host)
+		c.nodes, c.endpoints = append(c.nodes, n), append(c.endpoints, endpoint)
 	}
 	if create {
 		inittest.Start(c.World, c.nodes[0].Host())
@@ -66,11 +66,11 @@ func (c *cluster) boot(create bool) {
 	}
 }
 
-func (c *cluster) bootOne(host *sim.Node) (*node.Node, platform.Lane) {
+func (c *cluster) bootOne(host *sim.Node) (*node.Node, platform.Executor) {
 	env, net := host.Boot()
 	n, err := node.Start(env, dialer{net, c.cutOff}, node.Config{Shards: 1, Expected: c.expected, Replica: replica.Config{Name: host.Addr, Peers: names}})
 	c.check(err)
-	return n, env.NewLane("requests")
+	return n, env.NewExecutor("requests")
 }
 
 func (c *cluster) check(err error) {

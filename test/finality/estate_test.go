@@ -159,7 +159,7 @@ func (e *estate) until(request func(n *node.Node, done func(*api.Error))) {
 		if !e.hosts[i].Up() {
 			continue
 		}
-		e.doors[i].Do(func() { request(e.nodes[i], func(r *api.Error) { answered, refusal = true, r }) })
+		e.endpoints[i].Do(func() { request(e.nodes[i], func(r *api.Error) { answered, refusal = true, r }) })
 		switch e.RunUntil(6*time.Second, func() bool { return answered }); {
 		case answered && refusal == nil:
 			return
@@ -324,7 +324,7 @@ func (e *estate) moveHouse() {
 }
 
 func (e *estate) engine(n *node.Node) *query.Engine {
-	return query.New(query.Config{Node: n, Host: n.Host(), Now: e.Now, Resume: e.doors[slices.Index(e.nodes, n)].Do})
+	return query.New(query.Config{Node: n, Host: n.Host(), Now: e.Now, Resume: e.endpoints[slices.Index(e.nodes, n)].Do})
 }
 
 // ask keeps the answer, to be checked at the end.

@@ -112,7 +112,7 @@ func TestProbesThatAreAnnouncedWhileSlotsMoveAreAwaited(t *testing.T) {
 	c.wait(10 * time.Second)
 	for _, name := range announced {
 		refusal := api.Errorf(api.CodeUnavailable, "no answer")
-		c.doors[0].Do(func() {
+		c.endpoints[0].Do(func() {
 			c.nodes[0].ChangeSource(api.SourceChange{Name: name, Kind: api.FlowSource, Action: api.Retire}, func(err *api.Error) { refusal = err })
 		})
 		if !c.RunUntil(10*time.Second, func() bool { return refusal == nil }) {
@@ -173,7 +173,7 @@ func TestAnUnreadListStopsOnlyAClusterThatHasYetToStart(t *testing.T) {
 		host.SetDisk(sim.NewDisk())
 	}
 	for i, host := range c.hosts {
-		c.nodes[i], c.doors[i] = c.bootOne(host)
+		c.nodes[i], c.endpoints[i] = c.bootOne(host)
 	}
 	inittest.Start(c.World, c.nodes[0].Host())
 	if c.wait(time.Minute); !slices.ContainsFunc(c.hosts, func(h *sim.Node) bool { return errors.Is(h.Failure(), fs.ErrNotExist) }) {
@@ -187,7 +187,7 @@ func TestAnAnnouncedProbeThatNeverReportsIsRetiredOnceItsMachineIsReleased(t *te
 	c.probes(1, false)
 	c.waitUntil(15)
 	for _, name := range []string{"silence", "mass-silence"} {
-		c.doors[0].Do(func() {
+		c.endpoints[0].Do(func() {
 			c.nodes[0].ChangeSetting(api.SettingChange{Name: name, Value: "20s"}, func(api.SettingChanged, *api.Error) {})
 		})
 	}

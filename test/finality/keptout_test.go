@@ -73,7 +73,7 @@ func (s *storm) restart(lasts time.Duration, nodes ...int) {
 	}
 	s.wait(lasts)
 	for _, i := range nodes {
-		s.nodes[i], s.doors[i] = s.bootOne(s.hosts[i])
+		s.nodes[i], s.endpoints[i] = s.bootOne(s.hosts[i])
 	}
 }
 
@@ -125,7 +125,7 @@ func (s *storm) keepUp() {
 			if !s.hosts[i].Up() {
 				continue
 			}
-			s.doors[i].Do(func() {
+			s.endpoints[i].Do(func() {
 				n.Ingest(beat, func(wire.Reply) {})
 				n.SubmitLeases(api.LeaseRequest{Source: scheduler.name, CompleteBefore: s.Now(), Listed: scheduler.restoredAt}, func(answer api.LeaseResponse, err *api.Error) {
 					if err == nil {

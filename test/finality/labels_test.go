@@ -6,14 +6,14 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
-	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/ingest/baseline"
 )
 
 // namesGhosts reports whether the judge would call an edge a ghost, in a range from a second on.
 func (c *cluster) namesGhosts(from int) bool {
-	var v *character.Verdicts
-	q := character.Question{Caller: collapse.Any, Callee: collapse.Any, From: hop.At(at(from))}
-	c.doors[0].Do(func() { c.nodes[0].Hints(q, func(got character.Verdicts) { v = &got }) })
+	var v *baseline.Verdicts
+	q := baseline.Question{Caller: collapse.Any, Callee: collapse.Any, From: hop.At(at(from))}
+	c.endpoints[0].Do(func() { c.nodes[0].Hints(q, func(got baseline.Verdicts) { v = &got }) })
 	if !c.RunUntil(time.Minute, func() bool { return v != nil }) || !v.Judging {
 		c.Fatalf("after %v there is no judge", c.Elapsed())
 	}
@@ -47,8 +47,8 @@ func TestEveryNodeHasTheLabelsAtHandUntilItLosesTheJudge(t *testing.T) {
 	c.scheduler()
 	c.probes(5, false)
 	c.waitUntil(120)
-	atHand := func(node int) (v character.Verdicts) {
-		c.nodes[node].Hints(character.Question{Caller: collapse.Any, Callee: 1, From: hop.At(at(110))}, func(got character.Verdicts) { v = got })
+	atHand := func(node int) (v baseline.Verdicts) {
+		c.nodes[node].Hints(baseline.Question{Caller: collapse.Any, Callee: 1, From: hop.At(at(110))}, func(got baseline.Verdicts) { v = got })
 		return v
 	}
 	for node := range c.nodes {

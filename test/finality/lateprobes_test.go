@@ -19,7 +19,7 @@ func TestAnswerAboutAnAddressWithNoProbeSaysWhichWindowsWaitForLeases(t *testing
 	q := wire.ProbedQuery{Source: "asker", WatchingSince: at(0).UnixNano(), Since: at(70).UnixNano(), Machine: machineAt(netip.MustParseAddr("10.9.0.1"))}
 	q.Left.Add(netip.MustParseAddr("10.9.0.2"))
 	var left []api.ProbedAddress
-	c.doors[0].Do(func() { c.nodes[0].Probed(q.Append(nil), func(a api.ProbedAnswer, _ *api.Error) { left = a.Left }) })
+	c.endpoints[0].Do(func() { c.nodes[0].Probed(q.Append(nil), func(a api.ProbedAnswer, _ *api.Error) { left = a.Left }) })
 	c.RunUntil(10*time.Second, func() bool { return left != nil })
 	if settled := c.view().SettledBefore.UTC(); len(left) != 1 || !left[0].Since.IsZero() || left[0].Routed || !left[0].Until.Equal(settled) || settled.Before(at(30)) {
 		t.Errorf("got %+v, and windows are settled before %v", left, settled)
@@ -37,7 +37,7 @@ func TestAnswerAboutAnAddressWithNoProbeSaysWhetherAProbedMachineRoutesIt(t *tes
 	q.Left.Add(netip.MustParseAddr("10.9.2.2"))
 	var left []api.ProbedAddress
 	for _, until := range []int{15, 20} { // The first query stores the machine.
-		c.doors[0].Do(func() { c.nodes[0].Probed(q.Append(nil), func(a api.ProbedAnswer, _ *api.Error) { left = a.Left }) })
+		c.endpoints[0].Do(func() { c.nodes[0].Probed(q.Append(nil), func(a api.ProbedAnswer, _ *api.Error) { left = a.Left }) })
 		c.waitUntil(until)
 	}
 	if len(left) != 2 || !left[0].Routed || left[1].Routed {

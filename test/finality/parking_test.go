@@ -65,7 +65,7 @@ func (e *replay) wantHonestAfterRestore(while time.Duration, backedUp time.Time)
 func (e *replay) empty(node int) {
 	e.hosts[node].Crash()
 	e.hosts[node].SetDisk(sim.NewDisk())
-	e.nodes[node], e.doors[node] = e.bootOne(e.hosts[node])
+	e.nodes[node], e.endpoints[node] = e.bootOne(e.hosts[node])
 	e.await("an emptied node is unwell", 10*time.Minute, func() bool { return e.nodes[node].View() != nil && len(e.nodes[node].Host().Health()) == 0 })
 }
 
@@ -214,4 +214,21 @@ func TestFailuresOnParkedPathsAreExportedUnderTheSourcesName(t *testing.T) {
 	if want := fmt.Sprintf("leasemap_parked_failing_flows{callee=%q,source=\"west\"} ", east.tenants[1].Service); !strings.Contains(scraped.Body.String(), want) {
 		t.Errorf("it lacks %s:\n%s", want, scraped.Body)
 	}
+}
+
+func TestTheParkBudgetFollowsTheDisks(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	e := start(t).replay(6*time.Hour, 10*time.Minute, 100)
+	e.sites[1].silent = true
+	for _, capacity := range []int64{2e9, 400e9} {
+		e.hosts[0].Disk.SetCapacity(capacity)
+		e.play(2 * time.Hour) // It fails if a batch is refused.
+		parked := e.status().Parked
+		if parked == nil || parked.Flows == 0 || parked.LastsSeconds == nil || parked.BudgetBytes < capacity/2 || parked.BudgetBytes > capacity*3/4 {
+			t.Fatalf("with %d bytes on the smallest disk, status has %+v", capacity, parked)
+		}
+	}
+	e.sites[1].silent = false
+	e.finish()
+	e.wantExact()
 }

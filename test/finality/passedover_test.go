@@ -33,7 +33,7 @@ func (e *estate) harm() (mend func()) {
 	default:
 		host.Crash()
 	}
-	return func() { e.nodes[i], e.doors[i] = e.bootOne(host) }
+	return func() { e.nodes[i], e.endpoints[i] = e.bootOne(host) }
 }
 
 func (e *estate) isHealthy() bool {

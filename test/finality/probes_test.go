@@ -35,7 +35,7 @@ func machineAt(address netip.Addr) wire.Machine {
 func (c *cluster) wantRetired(want ...string) {
 	c.Helper()
 	var listed []api.Source
-	c.doors[0].Do(func() { c.nodes[0].FlowSources(func(all []api.Source, _ *api.Error) { listed = all }) })
+	c.endpoints[0].Do(func() { c.nodes[0].FlowSources(func(all []api.Source, _ *api.Error) { listed = all }) })
 	if !c.RunUntil(10*time.Second, func() bool { return listed != nil }) {
 		c.Fatal("the sources were not listed")
 	}
@@ -94,7 +94,7 @@ func TestAnUnheardProbeIsAwaitedWhateverComesOfItsLease(t *testing.T) {
 
 	// Only a mass silence period of windows without it and the end of its lease together show that a probe is gone.
 	c.probes(1, false)
-	c.doors[0].Do(func() {
+	c.endpoints[0].Do(func() {
 		c.nodes[0].ChangeSetting(api.SettingChange{Name: "mass-silence", Value: "5m"}, func(api.SettingChanged, *api.Error) {})
 	})
 	c.waitUntil(900)
@@ -105,7 +105,7 @@ func TestAnUnheardProbeIsAwaitedWhateverComesOfItsLease(t *testing.T) {
 }
 
 func (c *cluster) hops(from, to int) (answer *api.HopsAnswer) {
-	engine := query.New(query.Config{Node: c.nodes[0], Host: c.nodes[0].Host(), Now: c.Now, Resume: c.doors[0].Do})
+	engine := query.New(query.Config{Node: c.nodes[0], Host: c.nodes[0].Host(), Now: c.Now, Resume: c.endpoints[0].Do})
 	engine.Hops(query.Filter{Range: query.Range{From: at(from), To: at(to)}}, func(a *api.HopsAnswer, _ *api.Error) { answer = a })
 	c.wait(time.Second)
 	return answer
@@ -179,7 +179,7 @@ func TestThePresentWindowsAreMarkedWhileAProbeIsRefusedForItsClock(t *testing.T)
 	h := p.next()
 	h.Clock = slow.UnixNano()
 	var got wire.Reply
-	c.doors[0].Do(func() {
+	c.endpoints[0].Do(func() {
 		c.nodes[0].Ingest(new(wire.Encoder).Append(nil, h, []wire.Flow{flowAt(slow)}), func(r wire.Reply) { got = r })
 	})
 	if c.waitUntil(180); got.Err == nil || got.Err.Code != api.CodeExpired {

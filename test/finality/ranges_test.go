@@ -24,7 +24,7 @@ func largestMachine(n int) wire.Machine {
 // offer sends a query about probes, and reports whether it was taken.
 func (c *cluster) offer(q wire.ProbedQuery) (taken bool) {
 	answered := false
-	c.doors[0].Do(func() {
+	c.endpoints[0].Do(func() {
 		c.nodes[0].Probed(q.Append(nil), func(_ api.ProbedAnswer, refusal *api.Error) {
 			if answered, taken = true, refusal == nil; !taken && refusal.Code != api.CodeOverloaded {
 				c.Errorf("%s got %v", q.Source, refusal)

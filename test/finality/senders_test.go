@@ -36,7 +36,7 @@ func (s *sender) every(period time.Duration, send func()) *sender {
 func (s *sender) deliver(request func()) {
 	s.After(s.delay, func() {
 		if s.hosts[s.node].Up() {
-			s.doors[s.node].Do(request)
+			s.endpoints[s.node].Do(request)
 		}
 	})
 }

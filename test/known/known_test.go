@@ -9,14 +9,14 @@ import (
 	"time"
 )
 
-func TestTheREADMEListsEveryScriptAndNoOther(t *testing.T) {
-	readme, err := os.ReadFile("../../README.md")
+func TestKnownIssuesListEveryScriptAndNoOther(t *testing.T) {
+	page, err := os.ReadFile("../../docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	var listed, present []string
-	for _, row := range regexp.MustCompile(`(?m)^\| ([a-z][a-z0-9-]+) \|.*$`).FindAllStringSubmatch(string(readme), -1) {
-		for _, link := range regexp.MustCompile(`\(test/known/([^)]+)\)`).FindAllStringSubmatch(row[0], -1) {
+	for _, row := range regexp.MustCompile(`(?m)^\| ([a-z][a-z0-9-]+) \|.*$`).FindAllStringSubmatch(string(page), -1) {
+		for _, link := range regexp.MustCompile(`\(\.\./test/known/([^)]+)\)`).FindAllStringSubmatch(row[0], -1) {
 			listed = append(listed, row[1]+" "+link[1])
 		}
 	}
@@ -29,7 +29,7 @@ func TestTheREADMEListsEveryScriptAndNoOther(t *testing.T) {
 	}
 	for _, pair := range slices.Concat(listed, present) {
 		if !slices.Contains(listed, pair) || !slices.Contains(present, pair) {
-			t.Errorf("%s is in only one of the README and scripts.txt", pair)
+			t.Errorf("%s is in only one of known-issues.md and scripts.txt", pair)
 		}
 	}
 }

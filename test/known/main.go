@@ -1,4 +1,4 @@
-// Command known runs the tests that show the README's known issues. Each is expected to
+// Command known runs the tests that show docs/known-issues.md's bugs. Each is expected to
 // fail, and some depend on timing, so the command reports every result and still exits with 0.
 //
 //	go run ./test/known [-jobs N] [-for TIME] [-control] [-fixed] [ID...]
@@ -64,6 +64,8 @@ type runner struct {
 	timeout time.Duration
 	// until, if set, is when the last script may start.
 	until time.Time
+	// fixed says that no script should show its bug.
+	fixed bool
 }
 
 // run returns a script's verdict, and all that it printed.
@@ -96,7 +98,7 @@ func (r runner) runAll(scripts []script, jobs, port int, verbose bool) map[verdi
 			for s := range queue {
 				began := time.Now()
 				v, out := r.run(s, port+job*portsPerJob)
-				if v != broken && !verbose {
+				if (v == hidden || v == shown && !r.fixed) && !verbose {
 					out = out[strings.LastIndexByte(out, '\n')+1:]
 				}
 				mu.Lock()
@@ -166,7 +168,7 @@ func run() error {
 		return err
 	}
 	defer os.RemoveAll(dir)
-	r := runner{dir: scriptsDir, timeout: *timeout}
+	r := runner{dir: scriptsDir, timeout: *timeout, fixed: *fixed}
 	if r.env, err = build(dir); err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ type member struct {
 	*sim.Node
 	node    *node.Node
 	engine  *query.Engine
-	clients platform.Lane // Requests run here, so that they wait out a pause.
+	clients platform.Executor // Requests run here, so that they wait out a pause.
 	backups []*sim.Disk
 	removed bool
 }
@@ -47,7 +47,7 @@ func (s *schedule) start(m *member) {
 		s.checkStop(m, err)
 		return
 	}
-	m.node, m.clients = n, env.NewLane("clients")
+	m.node, m.clients = n, env.NewExecutor("clients")
 	m.engine = query.New(query.Config{Node: n, Host: n.Host(), Now: env.Now, Resume: m.clients.Do})
 }
 

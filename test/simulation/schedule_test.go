@@ -184,8 +184,8 @@ func (s *schedule) found() {
 
 // slowCounts makes stage 1 take so much CPU that one worker can't keep up, and others start.
 func (s *schedule) slowCounts() {
-	s.LaneCost = func(lane string) time.Duration {
-		if lane != "join" {
+	s.ExecutorCost = func(executor string) time.Duration {
+		if executor != "join" {
 			return 0
 		}
 		return s.Between(0, 600*time.Millisecond)

@@ -11,12 +11,12 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// The fixtures of 0.5.0 and later also have claims, a front, witnesses, an import and an announced probe.
+// The fixtures of 0.5.0 and later also have claims, a virtual IP, witnesses, an import and an announced probe.
 
 const claimer, announced = "claimer", "announced"
 
 var (
-	front     = netip.MustParseAddr("10.0.1.1")
+	virtualIP = netip.MustParseAddr("10.0.1.1")
 	handedOn  = netip.MustParseAddr("10.0.1.2")
 	withdrawn = netip.MustParseAddr("10.0.1.3")
 	// handover is when handedOn surely has its second tenant. For 5 s before that it may have either.
@@ -29,7 +29,7 @@ func claim(address netip.Addr, service string) api.Claim {
 
 // standingClaims returns the claimer's claims as it last revised them.
 func standingClaims() []api.Claim {
-	portal, first, second := claim(front, "portal"), claim(handedOn, "cart"), claim(handedOn, "search")
+	portal, first, second := claim(virtualIP, "portal"), claim(handedOn, "cart"), claim(handedOn, "search")
 	portal.Role = api.RoleFront
 	first.Sure.Until, first.Possible, first.Yields = handover.Add(-5*time.Second), api.Period{From: firstDay}, api.YieldForGood
 	second.Sure.From, second.Since = handover, handover

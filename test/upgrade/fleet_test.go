@@ -34,7 +34,7 @@ var (
 	partner   = netip.MustParseAddr("203.0.113.1")
 	reserved  = netip.MustParseAddr("203.0.113.200")
 	pods      = podAddresses()
-	addresses = append([]netip.Addr{gateway, proxy, backend, unleased, contested, partner, reserved, front, handedOn, withdrawn}, pods...)
+	addresses = append([]netip.Addr{gateway, proxy, backend, unleased, contested, partner, reserved, virtualIP, handedOn, withdrawn}, pods...)
 	services  = []string{"cart", "checkout", "search", "billing", "mail"}
 	// east has pods of its own on the same IPv4 addresses. Half of a round's batches are from there.
 	east = api.Scope{Network: "east", Local: []netip.Prefix{netip.MustParsePrefix("10.1.0.0/24")}}

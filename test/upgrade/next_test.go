@@ -17,7 +17,7 @@ const (
 	nextSpoken = "a region speaks the next format"
 )
 
-// nextRelease turns this tree into a release with one more cluster version, as docs/upgrading.md says to. At that version
+// nextRelease turns this tree into a release with one more cluster version, as journal/rolling-upgrades.md says to. At that version
 // today's program can read no command, control entry, step or snapshot, and no request of another region.
 // It has, by file, pairs of a text and what replaces it.
 var nextRelease = map[string][]string{

@@ -182,9 +182,13 @@ func (c *cluster) ask(node *client.Client, to time.Time) answers {
 	}
 	for _, kind := range []api.SourceKind{api.FlowSource, api.LeaseSource} {
 		a.Sources[kind] = map[string]string{}
-		for _, s := range must(node.Sources(ctx, kind, "", client.All)).Sources {
-			a.Sources[kind][s.Name] = fmt.Sprint(s.State, " ", s.Progress.UTC().Format(time.RFC3339))
-		}
+		c.eventually(func() error { // It is refused if any log is slow to answer.
+			listed, err := node.Sources(ctx, kind, "", client.All)
+			for _, s := range listed.Sources {
+				a.Sources[kind][s.Name] = fmt.Sprint(s.State, " ", s.Progress.UTC().Format(time.RFC3339))
+			}
+			return err
+		})
 	}
 	return a
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -64,6 +65,12 @@ func (f *sourceFlags) run(action func(*cobra.Command, *client.Client, []string) 
 		defer c.Close()
 		return action(cmd, c, args)
 	}
+}
+
+// newName returns one for a source that no other has.
+func (f *sourceFlags) newName(kind string) string {
+	host, _ := os.Hostname()
+	return strings.Join(strings.Fields(fmt.Sprintf("%s %s %.64s %.6s", kind, f.cluster, host, strings.ToLower(rand.Text()))), "-")
 }
 
 // parseScope returns the network that --cluster and --local describe. A fleet with no

@@ -11,8 +11,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	corev1 "k8s.io/client-go/kubernetes/typed/core/v1"
+	"k8s.io/client-go/dynamic"
 
 	"github.com/leasemap/leasemap/agent/internal/hubble"
 	"github.com/leasemap/leasemap/client"
@@ -38,7 +37,8 @@ counts in the caller's.
 
 After a restart of this program, of Relay or of a node, it takes what the nodes' buffers
 still have, and counts nothing twice. Events that are missed put a notice on their windows.
-Cilium's rate limit drops events with no report, so this also reads Cilium's ConfigMap.`,
+Cilium's rate limit drops events with no report, so this also reads Cilium's settings
+from Kubernetes.`,
 		Example: "  leasemap-agent hubble --dir ./hubble --relay localhost:4245\n" +
 			"  leasemap-agent hubble --dir ./hubble --relay hubble-relay.kube-system:443 \\\n" +
 			"    --relay-ca ca.crt --relay-name relay.hubble-relay.cilium.io",
@@ -60,7 +60,7 @@ Cilium's rate limit drops events with no report, so this also reads Cilium's Con
 	source.register(cmd)
 	kubeconfig.register(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&configMap, "cilium-config", "kube-system/cilium-config", "the `NAMESPACE/NAME` of Cilium's ConfigMap, or none")
+	flags.StringVar(&configMap, "cilium-config", "kube-system/cilium-config", "the `NAMESPACE/NAME` of Cilium's ConfigMap, or defaults to declare that it drops no events")
 	flags.StringVar(&cfg.Relay.Address, "relay", "", "the `HOST:PORT` of Hubble Relay")
 	flags.StringVar(&cfg.Relay.CAFile, "relay-ca", "", "use TLS to Relay, and trust the CA certificate in this `FILE`")
 	flags.StringVar(&cfg.Relay.ServerName, "relay-name", "", "use TLS to Relay, whose certificate has this `NAME` (default: its host)")
@@ -75,28 +75,22 @@ Cilium's rate limit drops events with no report, so this also reads Cilium's Con
 	return cmd
 }
 
-// ciliumSettings returns what reads a ConfigMap, or nil if there is none to read.
-func ciliumSettings(kubeconfig *kubeconfigFlags, configMap string) (func(context.Context) (map[string]string, error), error) {
-	if configMap == "none" {
+// ciliumSettings returns what reads them, or nil if they are declared to be the defaults.
+func ciliumSettings(kubeconfig *kubeconfigFlags, configMap string) (func(context.Context) (hubble.Settings, error), error) {
+	if configMap == "defaults" {
 		return nil, nil
 	}
 	namespace, name, _ := strings.Cut(configMap, "/")
 	if namespace == "" || name == "" {
-		return nil, fmt.Errorf("--cilium-config %q is neither NAMESPACE/NAME nor none", configMap)
+		return nil, fmt.Errorf("--cilium-config %q is neither NAMESPACE/NAME nor defaults", configMap)
 	}
 	config, err := kubeconfig.load()
-	if errors.Is(err, errNoKubernetes) {
-		slog.Warn("Cilium's settings are unknown, so events that a rate limit drops get no notice", "reason", err)
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+	if err != nil {
+		return nil, fmt.Errorf("%w. Cilium can be set to drop events with no report, so its settings are needed. "+
+			"If no node has a rate limit for events, or has trace or drop events off, say so with --cilium-config defaults", err)
 	}
-	core, err := corev1.NewForConfig(config)
-	return func(ctx context.Context) (map[string]string, error) {
-		found, err := core.ConfigMaps(namespace).Get(ctx, name, metav1.GetOptions{})
-		if err != nil {
-			return nil, err
-		}
-		return found.Data, nil
+	c, err := dynamic.NewForConfig(config)
+	return func(ctx context.Context) (hubble.Settings, error) {
+		return hubble.ReadSettings(ctx, c, namespace, name)
 	}, err
 }

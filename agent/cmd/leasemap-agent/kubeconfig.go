@@ -9,8 +9,6 @@ import (
 	"k8s.io/client-go/tools/clientcmd"
 )
 
-var errNoKubernetes = errors.New("no Kubernetes cluster is named; run in a pod, or give --kubeconfig")
-
 // kubeconfigFlags name a Kubernetes cluster, and an account there.
 type kubeconfigFlags struct{ path, context string }
 
@@ -24,7 +22,7 @@ func (f *kubeconfigFlags) load() (*rest.Config, error) {
 	rules.ExplicitPath = f.path
 	config, err := clientcmd.NewNonInteractiveDeferredLoadingClientConfig(rules, &clientcmd.ConfigOverrides{CurrentContext: f.context}).ClientConfig()
 	if clientcmd.IsEmptyConfig(err) {
-		return nil, errNoKubernetes
+		return nil, errors.New("no Kubernetes cluster is named; run in a pod, or give --kubeconfig")
 	} else if err != nil {
 		return nil, fmt.Errorf("load the Kubernetes configuration: %w", err)
 	}

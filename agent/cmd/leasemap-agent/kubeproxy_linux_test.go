@@ -36,8 +36,8 @@ func startServices(t *testing.T) *rig.Kubernetes {
 
 // addService adds one for both TCP and UDP, with one endpoint or none.
 func addService(t *testing.T, k *rig.Kubernetes, name, address, endpoint string, nodePort int32) {
-	front := netip.MustParseAddrPort(address)
-	service := &corev1.Service{ObjectMeta: metav1.ObjectMeta{Name: name}, Spec: corev1.ServiceSpec{ClusterIP: front.Addr().String()}}
+	virtualIP := netip.MustParseAddrPort(address)
+	service := &corev1.Service{ObjectMeta: metav1.ObjectMeta{Name: name}, Spec: corev1.ServiceSpec{ClusterIP: virtualIP.Addr().String()}}
 	if nodePort != 0 {
 		service.Spec.Type = corev1.ServiceTypeNodePort
 	}
@@ -47,7 +47,7 @@ func addService(t *testing.T, k *rig.Kubernetes, name, address, endpoint string,
 	back, err := netip.ParseAddrPort(endpoint)
 	for _, protocol := range []corev1.Protocol{corev1.ProtocolTCP, corev1.ProtocolUDP} {
 		port := strings.ToLower(string(protocol))
-		service.Spec.Ports = append(service.Spec.Ports, corev1.ServicePort{Name: port, Protocol: protocol, Port: int32(front.Port()), NodePort: nodePort})
+		service.Spec.Ports = append(service.Spec.Ports, corev1.ServicePort{Name: port, Protocol: protocol, Port: int32(virtualIP.Port()), NodePort: nodePort})
 		slice.Ports = append(slice.Ports, discoveryv1.EndpointPort{Name: &port, Protocol: &protocol, Port: new(int32(back.Port()))})
 	}
 	if err == nil {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,7 +8,6 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -61,8 +59,7 @@ format of every log lacks a needed field, it stops, and prints the configuration
 					return fmt.Errorf("--address %q is not an IP address", address)
 				}
 			}
-			host, _ := os.Hostname()
-			cfg.NewName = strings.Join(strings.Fields(fmt.Sprintf("logs %s %.64s %.6s", source.cluster, host, strings.ToLower(rand.Text()))), "-")
+			cfg.NewName = source.newName("logs")
 			cfg.Client, cfg.Source, cfg.Scope, cfg.Dir, cfg.Patterns = c, source.name, source.scope, source.dir, args
 			cfg.Local, cfg.Interval, cfg.Beat, cfg.Log = localAddress(), batchDelay, source.pulse.beat, slog.Default()
 			return logs.Run(cmd.Context(), cfg)

@@ -38,7 +38,7 @@ func (g ingress) start(t *testing.T, remedied bool) *rig.Process {
 	var args []string
 	switch g.format {
 	case "nginx":
-		if remedy = strings.Replace(remedy, "/var/log/nginx/leasemap.log", g.log, 1); !remedied {
+		if remedy = strings.ReplaceAll(remedy, "/var/log/nginx/leasemap.log", g.log); !remedied {
 			remedy = "access_log " + g.log + ";"
 		}
 		for _, kind := range []string{"client_body", "proxy", "fastcgi", "scgi", "uwsgi"} {
@@ -135,7 +135,7 @@ func TestRealProxiesLogsCountOnceThroughRotationAndCrashes(t *testing.T) {
 	answer, got := cluster.Final(t, from), map[string]api.Logged{}
 	for _, e := range answer.Edges {
 		if e.Caller != api.Unattributed { // Those are the calls that awaited a proxy's start.
-			got[fmt.Sprint(e.Caller, " ", e.Via, " ", e.Callee)] = e.Logged
+			got[fmt.Sprint(e.Caller, " ", e.Via, " ", e.Callee)] = api.Logged{Requests: e.Requests, Errors: e.Errors}
 		}
 	}
 	if !maps.Equal(got, want) || len(answer.Late) > 0 {
@@ -191,7 +191,7 @@ func playIngress(t *testing.T, format accesslog.Format, n int, program, to strin
 		}
 	}
 	rig.Eventually(t, func() error { // A proxy writes a line just after its reply.
-		lines, _ := exec.CommandContext(t.Context(), "sh", "-c", `cat "$0"* | grep -c '127\.[0-9]*\.0\.1[12]'`, g.log).Output()
+		lines, _ := exec.CommandContext(t.Context(), "sh", "-c", `cat "$0"* | grep -vF "[error]" | grep -c '127\.[0-9]*\.0\.1[12]'`, g.log).Output()
 		return rig.Unless(strings.TrimSpace(string(lines)) == fmt.Sprint(calls), "%s logged %s of %d calls", format, lines, calls)
 	})
 	rig.Check(t, agent.Stop(syscall.SIGTERM))

@@ -31,6 +31,12 @@ func serveCheckout(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "out of stock", http.StatusInternalServerError)
 	case "/socket":
 		raw("HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n\r\n")
+	case "/dies", "/leaves":
+		_, _ = io.WriteString(w, "half")
+		if _ = http.NewResponseController(w).Flush(); strings.HasSuffix(r.URL.Path, "/leaves") {
+			<-r.Context().Done()
+		}
+		panic(http.ErrAbortHandler)
 	case "/stall":
 		raw("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nhalf")
 	}
@@ -47,14 +53,17 @@ func TestRealProxiesLinesHaveTheRightOutcomeAndBackend(t *testing.T) {
 		calls [][2]string
 	}{
 		{"nginx", `location /paged { proxy_pass http://CHECKOUT; proxy_intercept_errors on; error_page 500 /page; }
-			location /page { proxy_pass http://PAGES; } location /limited { limit_req zone=one; proxy_pass http://CHECKOUT; error_page 503 /page; }`,
-			[][2]string{{"/paged/", good}, {"/paged/broken", failed}, {"/limited", good}, {"/limited", turnedAway}, {"/dead", "dead failed"}}},
+			location /page { proxy_pass http://PAGES; } location /limited { limit_req zone=one; proxy_pass http://CHECKOUT; error_page 503 /page; }
+			location /unbuffered { proxy_pass http://CHECKOUT; proxy_buffering off; } proxy_http_version 1.1;`,
+			[][2]string{{"/paged/", good}, {"/paged/broken", failed}, {"/limited", good}, {"/limited", turnedAway}, {"/dead", "dead failed"},
+				{"/checkout/dies", failed}, {"/unbuffered/dies", failed}, {"/unbuffered/leaves", good}, {"/checkout/", good}}},
 		{"haproxy", "timeout tarpit 1ms\nhttp-request tarpit if { path /tarpit }\nhttp-request deny deny_status 503 if { path /limited }\n" +
 			"use_backend impatient if { path /stall }\nbackend impatient\ntimeout server 1s\nserver a CHECKOUT",
 			[][2]string{{"/checkout/socket", good}, {"/stall", failed}, {"/tarpit", turnedAway}, {"/limited", turnedAway}, {"/checkout/broken", failed}}},
 		{"traefik", "    paged: {rule: 'PathPrefix(`/paged`)', service: checkout, middlewares: [pages]}\n    other: {rule: 'PathPrefix(`/other`)', service: dead}\n" +
 			"  middlewares:\n    pages: {errors: {status: ['500'], service: pages, query: /broken}}\n",
-			[][2]string{{"/checkout/socket", good}, {"/paged/", good}, {"/paged/broken", "ingress failed"}, {"/checkout/broken", failed}, {"/other", "dead failed"}}},
+			[][2]string{{"/checkout/socket", good}, {"/paged/", good}, {"/paged/broken", "ingress failed"}, {"/checkout/broken", failed}, {"/other", "dead failed"},
+				{"/checkout/dies", good + " interrupted"}, {"/checkout/leaves", good + " interrupted"}}},
 	} {
 		t.Run(string(c.format), func(t *testing.T) {
 			t.Parallel()
@@ -86,6 +95,9 @@ func (g ingress) call(t *testing.T, from netip.Addr, path string) {
 	_, err = fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: shop\r\n%s\r\n", path, upgrade)
 	rig.Check(t, err)
 	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	if strings.HasSuffix(path, "/leaves") || strings.HasSuffix(path, "/dies") && err != nil { // A buffered status may never be sent.
+		return
+	}
 	rig.Check(t, err)
 	defer reply.Body.Close()
 	if upgrade != "" && reply.StatusCode != http.StatusSwitchingProtocols {
@@ -102,7 +114,7 @@ func (g ingress) outcomes(t *testing.T, client netip.Addr) (all []string, _ []by
 	for line := range strings.Lines(string(text)) {
 		if r, ok, _ := p.Parse(line); ok && r.Src.Netip() == client {
 			at := map[string]string{g.checkout: "checkout", g.dead: "dead", g.pages: "pages", netip.AddrPort{}.String(): "ingress"}[r.API().Backend.String()]
-			all = append(all, at+map[bool]string{true: " failed"}[wire.IsError(r.Status)])
+			all = append(all, at+map[bool]string{true: " failed"}[wire.IsError(r.Status)]+map[bool]string{true: " interrupted"}[r.Interrupted])
 		}
 	}
 	return all, text

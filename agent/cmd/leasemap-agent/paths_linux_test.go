@@ -234,7 +234,7 @@ func TestServiceThatMayBeBehindANodeWithNoProbeSaysSoBesideItsCallers(t *testing
 	}
 }
 
-// The Kubernetes source leases a node as a front, under any --service-prefix.
+// The Kubernetes source leases a node as a virtual IP, under any --service-prefix.
 func TestEdgeThatEndsAtAKubernetesNodeWithNoProbeSaysSo(t *testing.T) {
 	f := newFleet(t)
 	node := netip.MustParseAddr("192.168.0.3")

@@ -28,6 +28,7 @@ const (
 	spareHost = 3
 	// callTimeout is how long a caller waits for a reply, and so how long nginx takes to log a request that hangs.
 	callTimeout = 2 * time.Second
+	slowReply   = 1500 * time.Millisecond
 	// A caller that waits out its timeout fails only a few times in quickVerdict, which may be chance.
 	quickVerdict, slowVerdict = 10 * time.Second, 30 * time.Second
 )
@@ -44,6 +45,9 @@ type shop struct {
 	named    bool
 	// status is what checkout answers, or 0 if it hangs.
 	status atomic.Int32
+	// delay is how long it takes, and tracer is nil unless the callers are traced.
+	delay  atomic.Int64
+	tracer *tracer
 }
 
 func (s *shop) host(i int) string { return fmt.Sprintf("10.%d.0.%d", s.number, i+1) }
@@ -55,9 +59,11 @@ func (s *shop) ip(name string) string {
 // build makes the shop's machines, and returns their static leases.
 func (s *shop) build() (leases string) {
 	for i, lease := range shopHosts {
-		if m := s.router.Guest(s.host(i)); i != spareHost {
-			s.machines[strings.Fields(lease)[0]] = m
+		name := strings.Fields(lease)[0]
+		if i == spareHost {
+			name = "spare"
 		}
+		s.machines[name] = s.router.Guest(s.host(i))
 		leases += fmt.Sprintf("%s %s/%s\n", s.host(i), s.fault, lease)
 	}
 	return leases
@@ -66,7 +72,7 @@ func (s *shop) build() (leases string) {
 func (s *shop) serve(name string, handle http.HandlerFunc) *http.Server {
 	server := &http.Server{ReadTimeout: time.Hour, Handler: handle}
 	rig.Check(s.t, netns.Do(s.machines[name].Path, func() error {
-		l, err := (&net.ListenConfig{KeepAlive: -1}).Listen(s.t.Context(), "tcp", s.ip(name)+":8080")
+		l, err := (&net.ListenConfig{KeepAlive: -1}).Listen(s.t.Context(), "tcp", ":8080")
 		if err == nil {
 			go func() { _ = server.Serve(l) }()
 		}
@@ -82,19 +88,24 @@ func (s *shop) configure(text string) string {
 	return path
 }
 
-// startHAProxy starts one that listens on a port of a machine.
-func (s *shop) startHAProxy(machine, port string, servers ...string) *rig.Process {
+func (s *shop) haproxyConfig(port string, servers ...string) string {
 	text := "global\nnbthread 1\ndefaults\nmode http\nretries 0\ntimeout connect 5s\ntimeout client 30s\ntimeout server 30s\nlisten in\nbind :" + port + "\n"
 	for i, server := range servers {
 		text += fmt.Sprintf("server s%d %s\n", i, server)
 	}
-	return s.machines[machine].Start("haproxy", "-n", "100", "-f", s.configure(text))
+	return text
+}
+
+// startHAProxy starts one that listens on a port of a machine.
+func (s *shop) startHAProxy(machine, port string, servers ...string) *rig.Process {
+	return s.machines[machine].Start("haproxy", "-n", "100", "-f", s.configure(s.haproxyConfig(port, servers...)))
 }
 
 func (s *shop) open() {
 	s.status.Store(http.StatusOK)
 	s.serve("catalog", func(http.ResponseWriter, *http.Request) {})
 	s.checkout = s.serve("checkout", func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(time.Duration(s.delay.Load()))
 		if status := s.status.Load(); status != 0 {
 			w.WriteHeader(int(status))
 		} else {
@@ -137,12 +148,25 @@ func (s *shop) call(name, url string) {
 			return conn, err
 		},
 	}}
+	get := func() {
+		start := time.Now()
+		response, err := c.Get("http://" + url) //nolint:noctx // The client has a timeout.
+		if err == nil {
+			_ = response.Body.Close()
+		}
+		if s.tracer != nil {
+			s.tracer.record(s.ip(name), url, start, response)
+		}
+	}
+	if s.fault == "slow" { // Its callers wait, and call on meanwhile.
+		c.Timeout = 10 * slowReply
+		once := get
+		get = func() { go once() }
+	}
 	go func() {
 		defer c.CloseIdleConnections()
 		for ; s.t.Context().Err() == nil; time.Sleep(time.Second / 5) {
-			if response, err := c.Get("http://" + url); err == nil { //nolint:noctx // The client has a timeout.
-				_ = response.Body.Close()
-			}
+			get()
 		}
 	}()
 }

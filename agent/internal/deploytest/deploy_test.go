@@ -92,7 +92,7 @@ func (p prometheus) await(t *testing.T, query string, series int) {
 	rig.Eventually(t, func() error {
 		var data struct{ Result []any }
 		err := p.get("query?query="+url.QueryEscape(query), &data)
-		return rig.Unless(len(data.Result) >= series, "%s gives %d series, want %d (%v)", query, len(data.Result), series, err)
+		return rig.Unless(err == nil && len(data.Result) >= series, "%s gives %d series, want %d (%v)", query, len(data.Result), series, err)
 	})
 }
 

@@ -31,23 +31,37 @@ type nodeCounts struct {
 // A limit is the number of events in a second from which the datapath may drop some with no report, or 0 for none.
 type limit uint64
 
-// limitOf reads Cilium's ConfigMap. With a kind of event turned off, any number may be missing.
-func limitOf(settings map[string]string) (_ limit, blind string) {
+// limitOf returns the least that any node may have. With a kind of event turned off, any number may be missing.
+func limitOf(settings Settings) (least limit, blind string) {
+	const rateKey, hides = "bpf-events-default-rate-limit", "Cilium's setting %s is %.20q on some nodes, so Hubble may miss calls"
 	for _, key := range [...]string{"bpf-events-trace-enabled", "bpf-events-drop-enabled"} {
-		if on, err := strconv.ParseBool(settings[key]); err == nil && !on {
-			return 0, fmt.Sprintf("Cilium's setting %s is false, so Hubble misses calls", key)
+		for _, value := range settings[key] {
+			if on, _ := strconv.ParseBool(value); !on && value != "" {
+				return 0, fmt.Sprintf(hides, key, value)
+			}
 		}
 	}
-	rate, _ := strconv.ParseUint(settings["bpf-events-default-rate-limit"], 10, 64)
-	return limit(rate), ""
+	for _, value := range settings[rateKey] {
+		rate, err := strconv.ParseUint(value, 0, 64)
+		if err != nil && value != "" {
+			return 0, fmt.Sprintf(hides, rateKey, value)
+		}
+		least = least.tighter(limit(rate))
+	}
+	return least, ""
+}
+
+func (l limit) tighter(other limit) limit {
+	if l == 0 || other == 0 {
+		return max(l, other)
+	}
+	return min(l, other)
 }
 
 // checkCount takes a node's count. The datapath gets the limit's number of tokens each second, so it drops an event only
 // in a second that has had so many. Any second lies within two gaps between lists.
 func (p *progress) checkCount(name string, n *node, next sample, now int64) {
-	if n.Limit == 0 || p.limit != 0 && p.limit < n.Limit {
-		n.Limit = p.limit
-	}
+	n.Limit = n.Limit.tighter(p.limit)
 	last, before := n.Samples[0], n.Samples[1]
 	if before.Asked == 0 {
 		before = last

@@ -7,9 +7,9 @@ import (
 )
 
 // configure has the follower read some settings once.
-func (s *scene) configure(settings map[string]string, err error) {
+func (s *scene) configure(settings Settings, err error) {
 	ctx, cancel := context.WithCancel(s.Context())
-	s.f.Settings = func(context.Context) (map[string]string, error) {
+	s.f.Settings = func(context.Context) (Settings, error) {
 		cancel()
 		return settings, err
 	}
@@ -21,7 +21,7 @@ func TestEachWindowThatCiliumsRateLimitThinsHasANotice(t *testing.T) {
 		s := newScene(t, seed)
 		s.play(1)
 		s.nodes[0].rate = 60
-		s.configure(map[string]string{"bpf-events-default-rate-limit": "60"}, nil)
+		s.configure(Settings{"bpf-events-default-rate-limit": {"0", "9000", "60"}}, nil)
 		if _, noticed := s.check(); noticed > 0 {
 			t.Errorf("seed %d: far below the limit, %d windows have a notice", seed, noticed)
 		}
@@ -45,13 +45,14 @@ func TestSettingsThatHideCallsGiveANoticeWhileTheyLast(t *testing.T) {
 	s := newScene(t, 1)
 	s.play(20)
 	for i, step := range []struct {
-		settings map[string]string
+		settings Settings
 		err      error
 		noticed  bool
 	}{
 		{nil, errors.New("forbidden"), true},
-		{map[string]string{"bpf-events-trace-enabled": "true"}, nil, false},
-		{map[string]string{"bpf-events-trace-enabled": "false"}, nil, true},
+		{Settings{"bpf-events-trace-enabled": {"true"}}, nil, false},
+		{Settings{"bpf-events-trace-enabled": {"true", "false"}}, nil, true},
+		{Settings{"bpf-events-default-rate-limit": {"?"}}, nil, true},
 	} {
 		s.configure(step.settings, step.err)
 		s.play(40)

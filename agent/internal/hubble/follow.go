@@ -44,8 +44,8 @@ type Config struct {
 	Relay           Relay
 	// CiliumCluster is the cluster whose nodes to follow. If it is empty, that is the only one, or else the one called Cluster.
 	CiliumCluster, Cluster string
-	// Settings, unless nil, returns the data of Cilium's ConfigMap.
-	Settings func(context.Context) (map[string]string, error)
+	// Settings, unless nil, returns Cilium's. Without it they are declared to be the defaults.
+	Settings func(context.Context) (Settings, error)
 	// Patience is how long the other nodes' flows wait for one that is silent.
 	Patience time.Duration
 	// Connections bounds those in memory, with the socket events. Beyond it, events are lost.

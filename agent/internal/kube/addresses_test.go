@@ -34,9 +34,9 @@ func otherAddresses(s *scene) {
 		networksAnnotation: `[{"name": "default", "ips": ["10.26.0.1"]}, {"name": "second", "ips": ["10.26.0.2", "fe80::1"]}]`,
 	}}, ago(3), "10.26.0.1")
 	for _, name := range []string{"front", "front-udp"} { // They share the balancer's address.
-		front := s.expose(named(name), corev1.ServiceSpec{Type: corev1.ServiceTypeLoadBalancer, Selector: app, ExternalIPs: []string{"10.26.0.3"}})
-		front.Status.LoadBalancer.Ingress = []corev1.LoadBalancerIngress{{IP: "10.26.0.4"}, {Hostname: "front.example"}}
-		_, err := s.k.CoreV1().Services(s.namespace).UpdateStatus(s.Context(), front, metav1.UpdateOptions{})
+		virtualIP := s.expose(named(name), corev1.ServiceSpec{Type: corev1.ServiceTypeLoadBalancer, Selector: app, ExternalIPs: []string{"10.26.0.3"}})
+		virtualIP.Status.LoadBalancer.Ingress = []corev1.LoadBalancerIngress{{IP: "10.26.0.4"}, {Hostname: "front.example"}}
+		_, err := s.k.CoreV1().Services(s.namespace).UpdateStatus(s.Context(), virtualIP, metav1.UpdateOptions{})
 		rig.Check(s.T, err)
 	}
 	at := func(address string) discoveryv1.Endpoint { return discoveryv1.Endpoint{Addresses: []string{address}} }

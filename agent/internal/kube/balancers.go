@@ -10,7 +10,7 @@ import (
 )
 
 // shareOutsideAddresses finds the external and load balancer IPs that are not one service's own: a node's address, or one that
-// Services of different owners have on different ports. That one becomes a front. It returns each Service's such hosts.
+// Services of different owners have on different ports. That one becomes a virtual IP. It returns each Service's such hosts.
 func (f *fleet) shareOutsideAddresses(services []*service, holders map[*service]*ledger.Holder) map[*service][]string {
 	users := map[netip.Prefix][]*service{}
 	for _, s := range services {
@@ -32,13 +32,7 @@ func (f *fleet) shareOutsideAddresses(services []*service, holders map[*service]
 			lead(h.Addresses[i].Range, h.Service)
 		}
 	}
-	owner := func(s *service) ledger.Owner {
-		if h := holders[s]; !h.Unsure {
-			return h.Owner
-		}
-		recorded, _ := f.recorded(holders[s])
-		return recorded
-	}
+	owner := func(s *service) ledger.Owner { return f.ownerOf(holders[s]) }
 	for address, sharing := range users {
 		if !slices.ContainsFunc(sharing, func(s *service) bool { return owner(s) != owner(sharing[0]) }) {
 			continue
@@ -52,7 +46,7 @@ func (f *fleet) shareOutsideAddresses(services []*service, holders map[*service]
 		}
 		name := "svc@" + address.Addr().String()
 		f.Holders = append(f.Holders, &ledger.Holder{
-			Workload: name, Owner: ledger.Owner{Service: name, Role: api.RoleFront}, Addresses: addresses{shared}, Front: &ledger.Front{}, Created: created,
+			Workload: name, Owner: ledger.Owner{Service: name, Role: api.RoleFront}, Addresses: addresses{shared}, Front: &ledger.VirtualIP{}, Created: created,
 		})
 		lead(address, name)
 	}

@@ -156,14 +156,14 @@ func TestPodHasAFurtherAddressThatAnEarlierPodHasLeft(t *testing.T) {
 }
 
 func TestAddressThatOnlyASkippedVersionHadGoesToNoRange(t *testing.T) {
-	const machine, front, host, moved = "10.0.5.1", "10.96.0.9", "172.20.0.9", "172.20.0.10"
+	const machine, virtualIP, host, moved = "10.0.5.1", "10.96.0.9", "172.20.0.9", "172.20.0.10"
 	p := newPlay(t)
 	p.see(-100, listing("ns", "ext", host)...)
 	p.see(10)
 	p.now = at(40)
 	p.put(podOf("job", one, runs(15)), succeeded(podOf("job", "", ran(15, 30))))
 	p.put(podOf("cart", two, runs(15)), podOf("cart", three, again(ran(15, 30), runs(35))))
-	p.put(madeAt(12, nodeAt("spot", machine)), madeAt(12, serviceOf("shop", front, "shop")))
+	p.put(madeAt(12, nodeAt("spot", machine)), madeAt(12, serviceOf("shop", virtualIP, "shop")))
 	p.remove("node-spot")
 	p.remove("shop")
 	p.put(slices.Concat(listing("ns", "ext", moved)[1:], listing("ns", "ext", host)[1:])...)
@@ -171,7 +171,7 @@ func TestAddressThatOnlyASkippedVersionHadGoesToNoRange(t *testing.T) {
 	p.want(one, "job", 16, 29)
 	p.want(two, "cart", 16, 29)
 	p.want(three, "cart", 36)
-	for _, address := range []string{machine, front, moved} {
+	for _, address := range []string{machine, virtualIP, moved} {
 		if p.wantDoubt(address, 12, 39); len(p.Claims("", address, at(40))) > 0 {
 			t.Errorf("%s is still claimed", address)
 		}

@@ -42,6 +42,12 @@ func asMade(o metav1.Object, field string) bool {
 	})
 }
 
+// lostAWriter reports whether no write on record accounts for an object's change since a time. A writer's entry goes with its last field.
+func lostAWriter(o metav1.Object, known hop.Time) bool {
+	written := max(lastWrite(o, ""), lastWrite(o, "status"))
+	return written != 0 && written.Add(ledger.Rounding) <= known && o.GetDeletionTimestamp() == nil
+}
+
 // predatesUpgrade stands in for the cursor that an earlier release did not save. It reports whether all of an object's writes on
 // record came before that release's last snapshot. As with asMade, that vouches only for the fields that the object has.
 func (s *Source) predatesUpgrade(o metav1.Object) bool {
@@ -57,15 +63,16 @@ func (s *Source) podPredatesUpgrade(o metav1.Object) bool {
 }
 
 // datePod dates a listed pod. One that was not missed has been as it is since the last snapshot. One that
-// was keeps its address, unless its label or its role is not as it was made.
+// was keeps its address, unless its label or its role is not as it was made, or it may have lost a role.
 func (s *Source) datePod(p *pod, o metav1.Object, missed bool) {
 	at, labelled := s.recalled, p.labelled.Value() != ""
 	if missed {
 		at = p.seen
 	}
 	p.relabelled, p.RoutesEdited = at, at
+	undone := missed && s.pods.cursor != "" && lostAWriter(o, max(s.recalled, hop.At(s.pods.known))) // With no cursor, it may not have changed.
 	switch {
-	case s.serviceLabel != "" && (!labelled || !asMade(o, s.serviceLabel)), !asMade(o, roleAnnotation):
+	case s.serviceLabel != "" && (!labelled || !asMade(o, s.serviceLabel)), !asMade(o, roleAnnotation), undone:
 		p.Edited = at
 	case !labelled && !asMade(o, "ownerReferences"):
 		p.Found = at
@@ -165,10 +172,10 @@ func (s *Source) noteEndpointEdits(next, earlier *endpoints, watched bool) {
 	}
 }
 
-// noteServiceEdits leaves a missed version to the ledger, which has each front's on record.
+// noteServiceEdits leaves a missed version to the ledger, which has each virtual IP's on record.
 func (s *Source) noteServiceEdits(next, earlier *service, watched bool) {
 	s.noteAddressEdits(next.addresses, earlier.addresses, watched)
-	if next.edited = earlier.edited; next.front.Selector != earlier.front.Selector {
+	if next.edited = earlier.edited; next.virtualIP.Selector != earlier.virtualIP.Selector {
 		next.edited = hop.At(s.now())
 	}
 }

@@ -137,7 +137,7 @@ func (f *fleet) addEndpoints(services []*service, holders map[*service]*ledger.H
 		default:
 			e.owner = e.sharedName()
 			f.Holders = append(f.Holders, &ledger.Holder{
-				Workload: e.owner, Owner: ledger.Owner{Service: e.owner}, Addresses: addresses{e.Address}, Front: &ledger.Front{},
+				Workload: e.owner, Owner: ledger.Owner{Service: e.owner}, Addresses: addresses{e.Address}, Front: &ledger.VirtualIP{},
 			})
 		}
 		e.addRoutes(f.leads)

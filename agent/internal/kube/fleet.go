@@ -30,6 +30,9 @@ type fleet struct {
 	// crossings holds the ports at which a middlebox's Service leads to another of its ports.
 	crossings []crossing
 	leads     leads
+	gateways  gateways
+	// namespaces has the team and tier of each.
+	namespaces map[string]api.Labels
 }
 
 // addNodes adds the nodes. One that was unreachable and has been deleted stays so while it has pods.
@@ -74,7 +77,7 @@ func (f *fleet) namePod(p *pod) {
 			p.Service, p.Kept, sure = owner.Service, true, true
 		}
 	}
-	p.Unsure, p.Unreachable, p.Tags = !sure, f.unreachable[p.Node], p.Tags.In(f.zones[p.Node])
+	p.Unsure, p.Unreachable, p.Tags = !sure, f.unreachable[p.Node], f.tagsOf(p)
 	// A controller is made before its pods, so one that is missing is either deleted,
 	// or on its way through another watch.
 	p.Wait = !sure && f.controllersKnown.UnixNano() < int64(p.seen)
@@ -150,8 +153,12 @@ func (f *fleet) addServices(services []*service, outside view[*endpoints]) {
 		if len(s.selector) > 0 && len(pods) == 0 && served[s.qualifiedName] {
 			f.leads.addShared(s.ownName(), api.Wildcard)
 		}
-		h.Front.Listeners = s.addFronts(f.leads, pods, hosts[s])
-		f.Holders, f.crossings = append(f.Holders, h), append(f.crossings, s.crossings(h.Service, pods)...)
+		h.Front.Listeners = s.addVirtualIPs(f.leads, pods, hosts[s])
+		f.Holders = append(f.Holders, h)
+	}
+	f.routeGateways(services, holders, selected)
+	for i, s := range services {
+		f.crossings = append(f.crossings, s.crossings(holders[s].Service, selected[i])...)
 	}
 	for _, h := range f.Holders {
 		if h.Machine { // The route to itself keeps other clusters' node ports from it.
@@ -188,4 +195,13 @@ func (f *fleet) addRoutes() {
 			delete(f.Routes, c.Listener)
 		}
 	}
+}
+
+// ownerOf returns the owner of a Service, which is the one on record while it has no pods.
+func (f *fleet) ownerOf(h *ledger.Holder) ledger.Owner {
+	if !h.Unsure {
+		return h.Owner
+	}
+	recorded, _ := f.recorded(h)
+	return recorded
 }

@@ -54,6 +54,48 @@ func TestPodThatChangedInAGapKeepsItsAddressUnlessALabelMayHaveRenamedIt(t *test
 	}
 }
 
+func TestPodIsNobodysForAGapInWhichItsRecordShowsThatARoleMayHaveComeAndGone(t *testing.T) {
+	for name, c := range map[string]struct {
+		own, status float64
+		owner       string
+	}{
+		"its kubelet wrote":           {0, 200, "web"},
+		"the writer's entry has gone": {0, 1, nobody},
+		"another field was written":   {300, 1, "web"},
+	} {
+		for _, stopped := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", stopped ", stopped), func(t *testing.T) {
+				p, pod := newPlay(t), written(podOf("web", one, runs(0)), 0, "")
+				p.see(-100)
+				p.see(10, pod)
+				written(pod, c.own, `"f:finalizers":{}`)
+				if pod.ManagedFields = append(pod.ManagedFields, metav1.ManagedFieldsEntry{Subresource: "status", Time: new(stamp(c.status))}); stopped {
+					p.stop()
+					p.put(pod)
+					p.now = at(500)
+					p.start()
+					p.see(500)
+				} else {
+					p.missPods(500, pod)
+				}
+				p.want(one, c.owner, 11, 499)
+				p.want(one, "web", 5, 501)
+			})
+		}
+	}
+}
+
+func TestPodKeepsAGapIfNoCursorShowsThatItHasChanged(t *testing.T) {
+	p := newPlay(t)
+	p.see(-100)
+	p.see(10, written(podOf("web", one, runs(0)), 0, ""))
+	p.stop()
+	p.now, p.shown = at(500), 0
+	p.start()
+	p.see(500)
+	p.want(one, "web", 11, 499)
+}
+
 func TestEndpointThatCameAfterItsPodLeadsToItAcrossStops(t *testing.T) {
 	for name, c := range map[string]struct {
 		before  string

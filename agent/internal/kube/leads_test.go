@@ -15,7 +15,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// wantBackends checks all that a front's port leads to at a time.
+// wantBackends checks all that a virtual IP's port leads to at a time.
 func (p *play) wantBackends(service string, port uint16, want string, seconds float64) {
 	p.Helper()
 	var got []string

@@ -83,12 +83,14 @@ type controller struct {
 	// made is true if it bears the mark of a controller that made it.
 	made       bool
 	controller unique.Handle[reference]
+	labels     api.Labels
 }
 
-func reduceController(kind schema.GroupKind, o metav1.Object) *controller {
+func (s *Source) reduceController(kind schema.GroupKind, o metav1.Object) *controller {
 	made := o.GetLabels()["pod-template-hash"] != "" || o.GetLabels()["openshift.io/deployment-config.name"] != "" ||
 		o.GetAnnotations()["batch.kubernetes.io/cronjob-scheduled-timestamp"] != "" || o.GetGenerateName() != ""
-	return &controller{o.GetUID(), program{qualifiedName{o.GetNamespace(), o.GetName()}, kind.Kind}, controllerKinds[kind].passing, made, controllerOf(o)}
+	named := program{qualifiedName{o.GetNamespace(), o.GetName()}, kind.Kind}
+	return &controller{o.GetUID(), named, controllerKinds[kind].passing, made, controllerOf(o), s.LabelKeys.ofService(o.GetLabels())}
 }
 
 type qualifiedName struct{ namespace, name string }

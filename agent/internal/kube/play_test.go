@@ -12,7 +12,9 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	discoveryv1 "k8s.io/api/discovery/v1"
+	networkingv1 "k8s.io/api/networking/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/types"
@@ -64,12 +66,20 @@ func (p *play) start() {
 	source, err := New(&rest.Config{Host: "unused.invalid"}, "app", log)
 	rig.Check(p.T, err)
 	source.now = func() time.Time { return p.now }
+	if p.source != nil {
+		source.pods.known = p.source.pods.known // A real source recalls that before it lists.
+	}
 	listAs(p, source.pods, &corev1.Pod{})
 	listAs(p, source.nodes, &corev1.Node{})
 	listAs(p, source.services, &corev1.Service{})
 	listAs(p, source.endpoints, &discoveryv1.EndpointSlice{})
-	source.endpoints.known = time.Unix(1, 0) // It dates edits, and so goes by the play's clock.
+	source.endpoints.known, source.pods.known = time.Unix(1, 0), time.Unix(1, 0) // They date edits, and so go by the play's clock.
 	listAs(p, source.ciliumNodes, nil)
+	listAs(p, source.namespaces, nil)
+	listAs(p, source.routers[0], &networkingv1.Ingress{})
+	for _, m := range source.routers[1:] {
+		listAs(p, m, nil)
+	}
 	for _, m := range source.controllers {
 		listAs(p, m, nil)
 	}
@@ -127,6 +137,11 @@ func (p *play) tell(kind watch.EventType, o runtime.Object) {
 		p.source.services.apply(event)
 	case *discoveryv1.EndpointSlice:
 		p.source.endpoints.apply(event)
+	case *networkingv1.Ingress:
+		p.source.routers[0].apply(event)
+	case *unstructured.Unstructured:
+		resource := strings.ToLower(o.GetObjectKind().GroupVersionKind().Kind) + "s"
+		p.source.routers[slices.IndexFunc(p.source.routers, func(m *mirror[*router]) bool { return m.name == resource })].apply(event)
 	default:
 		p.source.controllers[0].apply(event)
 	}
@@ -154,7 +169,7 @@ func (p *play) see(seconds float64, objects ...runtime.Object) {
 	p.shown = p.version
 	p.looks <- at(seconds)
 	<-p.idle
-	p.source.endpoints.known = at(seconds)
+	p.source.endpoints.known, p.source.pods.known = at(seconds), at(seconds)
 }
 
 func (p *play) want(address, service string, seconds ...float64) {
@@ -236,6 +251,6 @@ func serviceOf(name, address, app string, ports ...corev1.ServicePort) *corev1.S
 // followReplicaSets has the objects that are only metadata taken for ReplicaSets.
 func (p *play) followReplicaSets() {
 	p.source.controllers[0].reduce = func(o runtime.Object) *controller {
-		return reduceController(schema.GroupKind{Group: "apps", Kind: "ReplicaSet"}, o.(metav1.Object))
+		return p.source.reduceController(schema.GroupKind{Group: "apps", Kind: "ReplicaSet"}, o.(metav1.Object))
 	}
 }

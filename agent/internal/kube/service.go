@@ -36,10 +36,14 @@ type service struct {
 	qualifiedName
 	selector  []label
 	addresses addresses
+	// hostnames are its load balancer's.
+	hostnames []string
 	ports     []servicePort
-	front     ledger.Front
+	virtualIP ledger.VirtualIP
 	// created and edited are as a Holder's.
 	created, edited hop.Time
+	// addressed is a time by which it had its own addresses and its load balancer's.
+	addressed hop.Time
 	// leadsOutside is true if its endpoints are its own to name.
 	leadsOutside bool
 	// takesUnready is true if its pods get calls whether they are ready or not.
@@ -52,8 +56,9 @@ func reduceService(o runtime.Object) *service {
 		uid: string(object.UID), qualifiedName: qualifiedName{object.Namespace, object.Name}, selector: labelsOf(object.Namespace, object.Spec.Selector),
 		leadsOutside: len(object.Spec.Selector) == 0 && object.Annotations[endpointsAnnotation] != "ignore",
 		created:      created(object),
+		addressed:    max(created(object), lastWrite(object, "status")),
 		takesUnready: object.Spec.PublishNotReadyAddresses,
-		front:        ledger.Front{Version: digest(object.ResourceVersion), Selector: digest(object.Spec.Selector)},
+		virtualIP:    ledger.VirtualIP{Version: digest(object.ResourceVersion), Selector: digest(object.Spec.Selector)},
 	}
 	for _, p := range object.Spec.Ports {
 		s.ports = append(s.ports, servicePort{p.Name, uint16(p.Port), uint16(p.NodePort), p.Protocol, p.TargetPort})
@@ -61,7 +66,9 @@ func reduceService(o runtime.Object) *service {
 	s.addresses.add(ledger.Assigned, object.Spec.ClusterIPs...)
 	s.addresses.add(ledger.Heard, object.Spec.ExternalIPs...)
 	for _, ingress := range object.Status.LoadBalancer.Ingress {
-		s.addresses.add(ledger.Heard, ingress.IP)
+		if s.addresses.add(ledger.Heard, ingress.IP); ingress.Hostname != "" {
+			s.hostnames = append(s.hostnames, ingress.Hostname)
+		}
 	}
 	return s
 }
@@ -113,10 +120,10 @@ func (s *service) reaches(p *pod) bool {
 
 func (s *service) ownName() string { return kubename.Service(s.namespace + "/" + s.name) }
 
-// addFronts says where the calls to each port of s go: those to a node port, those to the hosts that own its outside
+// addVirtualIPs says where the calls to each port of s go: those to a node port, those to the hosts that own its outside
 // addresses, and those to its own addresses if it is over several services. Without pods, the routes stay as they were.
 // It returns the listeners that are its own.
-func (s *service) addFronts(to leads, pods []*pod, hosts []string) (listeners []ledger.Listener) {
+func (s *service) addVirtualIPs(to leads, pods []*pod, hosts []string) (listeners []ledger.Listener) {
 	pods = slices.DeleteFunc(slices.Clone(pods), func(p *pod) bool { return p.Unsure })
 	ownName := len(pods) == 0 || slices.ContainsFunc(pods, func(p *pod) bool { return p.Owner != pods[0].Owner })
 	for _, port := range s.ports {
@@ -148,7 +155,7 @@ func (s *service) addFronts(to leads, pods []*pod, hosts []string) (listeners []
 func (s *service) holder(pods []*pod) *ledger.Holder {
 	h := &ledger.Holder{
 		Workload: s.uid, Name: s.name, Owner: ledger.Owner{Service: s.ownName(), Role: api.RoleFront},
-		Addresses: slices.Clip(s.addresses), Front: new(s.front), Created: s.created, Edited: s.edited,
+		Addresses: slices.Clip(s.addresses), Front: new(s.virtualIP), Created: s.created, Edited: s.edited,
 	}
 	if len(s.selector) == 0 {
 		return h

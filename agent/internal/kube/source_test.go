@@ -35,7 +35,7 @@ func TestAgainstAPIServer(t *testing.T) {
 		"pod on a dead node loses its address":       stalePod,
 		"node has the host network lease":            hostNetwork,
 		"cluster address goes to what is behind it":  clusterAddress,
-		"service and node port name their backends":  fronts,
+		"service and node port name their backends":  virtualIPs,
 		"annotations mark a gateway":                 gateway,
 		"broken watch states no progress":            brokenWatch,
 		"silent watch states no progress":            silentWatch,
@@ -241,21 +241,21 @@ func clusterAddress(s *scene) {
 	s.want("10.96.9.2", time.Now(), "canary")
 }
 
-func fronts(s *scene) {
+func virtualIPs(s *scene) {
 	s.run(metav1.ObjectMeta{Name: "blue", Labels: map[string]string{"app": "pay"}}, ago(9), "10.9.1.1")
 	s.run(metav1.ObjectMeta{Name: "green", Labels: map[string]string{"app": "pay"}}, ago(9), "10.9.1.2")
 	_, err := s.k.CoreV1().Services(s.namespace).Create(s.Context(), &corev1.Service{ObjectMeta: named("pay"), Spec: corev1.ServiceSpec{
 		Type: corev1.ServiceTypeNodePort, ClusterIP: "10.96.9.9", Selector: map[string]string{"app": "pay"}, Ports: []corev1.ServicePort{{Port: 80, NodePort: 30080}},
 	}}, metav1.CreateOptions{})
 	rig.Check(s.T, err)
-	want := func(front string, port uint16, backends ...string) {
+	want := func(virtualIP string, port uint16, backends ...string) {
 		s.Helper()
 		var got []string
-		for _, c := range s.Routes(front, port, time.Now()) {
+		for _, c := range s.Routes(virtualIP, port, time.Now()) {
 			got = append(got, strings.TrimPrefix(c.Backend, s.namespace+"/"))
 		}
 		if slices.Sort(got); !slices.Equal(got, backends) {
-			s.Errorf("%s:%d is in front of %q, want %q", front, port, got, backends)
+			s.Errorf("%s:%d is in front of %q, want %q", virtualIP, port, got, backends)
 		}
 	}
 	s.catchUp()
@@ -368,7 +368,7 @@ func leastPrivilege(s *scene) {
 			s.Errorf("the account may %v %v", rule.Verbs, rule.Resources)
 		}
 	}
-	if followed := 5 + len(controllerKinds); granted != followed {
+	if followed := 7 + len(controllerKinds) + len(gatewayResources); granted != followed {
 		s.Errorf("the account may read %d resources, and the source follows %d", granted, followed)
 	}
 }

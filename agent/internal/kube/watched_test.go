@@ -133,9 +133,9 @@ func TestSourceIsSureOnlyOfWhatWasTrueThroughRandomGaps(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s := &shop{play: newPlay(t), rng: rand.New(rand.NewPCG(seed, 0)), live: map[string]*corev1.Pod{}}
-			front := serviceOf("shop", shopAddress, "", corev1.ServicePort{Port: 80, NodePort: 30080})
-			front.Spec.Selector = map[string]string{"live": "yes"}
-			s.see(1, front)
+			virtualIP := serviceOf("shop", shopAddress, "", corev1.ServicePort{Port: 80, NodePort: 30080})
+			virtualIP.Spec.Selector = map[string]string{"live": "yes"}
+			s.see(1, virtualIP)
 			var moments []moment
 			faults, now := []string{"none", "stop", "pause"}[:1+2*min(seed%4, 1)], 10.0
 			for range 12 {
@@ -152,7 +152,7 @@ func TestSourceIsSureOnlyOfWhatWasTrueThroughRandomGaps(t *testing.T) {
 	}
 }
 
-// wantPossible checks that a front's port has some backends, of which none is sure.
+// wantPossible checks that a virtual IP's port has some backends, of which none is sure.
 func (p *play) wantPossible(service, backends string, seconds float64) {
 	p.Helper()
 	p.wantBackends(service, 80, " "+backends, seconds)

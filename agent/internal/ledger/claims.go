@@ -14,7 +14,7 @@ import (
 // a claim whose Possible is empty is retracted.
 //
 // Invariant: a tenancy's claims are in order and don't overlap, and no round revises what they
-// say of the time before the book's Complete.
+// say of the time before the state's Complete.
 type claim struct {
 	ID       claimID   `json:"id"`
 	Sure     Span      `json:"sure,omitzero"`
@@ -22,11 +22,11 @@ type claim struct {
 	Yields   api.Yield `json:"yields,omitempty"`
 }
 
-// A claimID counts a book's claims, from the time of the book's first round. So a book
+// A claimID counts a state's claims, from the time of the state's first round. So a state
 // that replaces a lost one rewrites none of the lost one's claims.
 type claimID int64
 
-func (b *book) newID() claimID {
+func (b *state) newID() claimID {
 	b.LastID++
 	return b.LastID
 }
@@ -60,7 +60,7 @@ func appendClaim(claims []claim, c claim) []claim {
 
 // revise brings the claims on an address up to date with its tenancies. One that has no claims yet
 // gets them from first on, even before Complete: the map then says which windows came out wrong.
-func (b *book) revise(address netip.Prefix, first hop.Time) {
+func (b *state) revise(address netip.Prefix, first hop.Time) {
 	ts := b.addresses[address]
 	for _, t := range ts {
 		from := first
@@ -93,12 +93,12 @@ func (b *book) revise(address netip.Prefix, first hop.Time) {
 	}
 }
 
-func (b *book) markUnsent(address netip.Prefix) {
+func (b *state) markUnsent(address netip.Prefix) {
 	b.unsaved.addresses[address], b.unsent.addresses[address] = true, true
 	b.backlog++
 }
 
-// A view puts a book's claims as the map takes them.
+// A view puts a state's claims as the map takes them.
 type view struct {
 	identity
 	// span is the time that it speaks of.

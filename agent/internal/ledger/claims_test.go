@@ -40,18 +40,18 @@ func TestLineThatCameOrWentUnwatchedKeepsThatTimeFromRanges(t *testing.T) {
 }
 
 func TestClaimKeepsOutOfTheTimesOfTenantsThatTheBookHasForgotten(t *testing.T) {
-	b, front := newBench(t), holder("front").at(address, Heard)
+	b, virtualIP := newBench(t), holder("front").at(address, Heard)
 	for n := 0.0; n < 400; n += 20 {
-		b.see(n, front)
-		b.see(n+10, front, holder(fmt.Sprint("job-", n)).started(n+2).finished(n+4))
+		b.see(n, virtualIP)
+		b.see(n+10, virtualIP, holder(fmt.Sprint("job-", n)).started(n+2).finished(n+4))
 		b.restart()
 	}
-	b.seeEach(400, 402, front)
+	b.seeEach(400, 402, virtualIP)
 	for n := 0.0; n < 400; n += 20 {
 		b.want(fmt.Sprint("job-", n), n+2, n+4.9)
 		b.want("front", n+1.9, n+5)
 	}
-	for _, ts := range b.source.book.addresses {
+	for _, ts := range b.source.state.addresses {
 		if len(ts) > 1 || len(ts[0].Claims) > 1 {
 			t.Errorf("the book keeps %d tenancies, and the claims %+v", len(ts), ts[0].Claims)
 		}
@@ -98,12 +98,12 @@ func TestNewRecordOfARunningContainerIsNotLate(t *testing.T) {
 }
 
 func TestDeadMachineKeepsItsLiveTimeAgainstAFront(t *testing.T) {
-	b, front := newBench(t), holder("front").at(address, Heard)
+	b, virtualIP := newBench(t), holder("front").at(address, Heard)
 	live, dead := onNode(holder("n1"), true)
-	b.seeEach(50, 100, live, front)
-	b.see(100, dead, front)
+	b.seeEach(50, 100, live, virtualIP)
+	b.see(100, dead, virtualIP)
 	b.restart()
-	b.seeEach(101, 130, dead, front)
+	b.seeEach(101, 130, dead, virtualIP)
 	b.want("n1", 60, 89, 98.9)
 	b.want(nobody, 99, 129)
 	b.wantNoneLate()

@@ -66,10 +66,10 @@ func (s scene) retire() {
 
 // loseDirectory keeps only the instance, which the cluster would otherwise wait a minute for.
 func (s scene) loseDirectory() {
-	instance := s.source.book.Instance
+	instance := s.source.state.Instance
 	s.Dir = s.t.TempDir()
 	s.restart()
-	s.source.book.Instance = instance
+	s.source.state.Instance = instance
 }
 
 func (s scene) rename() {

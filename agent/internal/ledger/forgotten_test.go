@@ -13,9 +13,9 @@ import (
 func (b *bench) saysLost(n float64) bool {
 	listed := map[uint64]bool{}
 	return slices.ContainsFunc(b.Requests(), func(r api.LeaseRequest) bool {
-		endsListing := !listed[r.Epoch] && (r.Last || !r.CompleteBefore.IsZero())
-		listed[r.Epoch] = listed[r.Epoch] || endsListing
-		return endsListing && !second(n).Before(r.Forgotten.From) && second(n).Before(r.Forgotten.Until)
+		endsResync := !listed[r.Epoch] && (r.Last || !r.CompleteBefore.IsZero())
+		listed[r.Epoch] = listed[r.Epoch] || endsResync
+		return endsResync && !second(n).Before(r.Forgotten.From) && second(n).Before(r.Forgotten.Until)
 	})
 }
 
@@ -69,7 +69,7 @@ func TestDirectoryThatDoesNotSayWhatItDroppedHasForgottenItsPast(t *testing.T) {
 		b := newBench(t)
 		b.copyDir("testdata/version4")
 		b.restart()
-		stated := b.source.book.Stated.UTC()
+		stated := b.source.state.Stated.UTC()
 		if upgradedFirst {
 			b.answer(api.LeaseResponse{Progress: stated.Add(-testDelay)})
 			if b.see(300); b.saysLost(0) {

@@ -10,10 +10,10 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// handOver gives the book the source's new identity, from the stated progress on. The book changes
+// handOver gives the state the source's new identity, from the stated progress on. The state changes
 // only once the old identity has ended, so a handover is safe to repeat, and to give up.
 func (s *source) handOver(ctx context.Context, snapshot *Snapshot) error {
-	b, now := s.book, hop.At(snapshot.Taken)
+	b, now := s.state, hop.At(snapshot.Taken)
 	s.Log.Info("the settings have changed, so the claims are ended and made anew", "old", b.identity, "new", s.identity())
 	switch err := s.endIdentity(ctx, now); {
 	case api.CodeOf(err) == api.CodeConflict && b.Source != s.Source:
@@ -47,12 +47,12 @@ func (s *source) handOver(ctx context.Context, snapshot *Snapshot) error {
 	return s.connect(ctx)
 }
 
-// endIdentity leaves nothing standing under the book's identity.
+// endIdentity leaves nothing standing under the state's identity.
 func (s *source) endIdentity(ctx context.Context, now hop.Time) error {
-	b := s.book
+	b := s.state
 	sender := s.newSender(b.identity)
 	standing, err := s.ask(ctx, sender.Open)
-	// A map that knows nothing of this identity, or more than the book does, is listed nothing.
+	// A map that knows nothing of this identity, or more than the state does, is listed nothing.
 	if progress := hop.At(standing.Progress); err == nil && progress != 0 && progress <= b.Stated {
 		err = s.listEnded(ctx, sender, now)
 	} else if progress == 0 {
@@ -69,7 +69,7 @@ func (s *source) endIdentity(ctx context.Context, now hop.Time) error {
 // An address that leaves its network stays possible there until now. Its flows of that time were
 // sent in that network, and would go to another fleet that has the same addresses.
 func (s *source) listEnded(ctx context.Context, sender *client.ClaimSource, now hop.Time) error {
-	b := s.book
+	b := s.state
 	ended, leaving := view{b.identity, Span{0, b.Stated}}, view{b.identity, Span{b.Stated, now}}
 	for part := range slices.Chunk(slices.Collect(maps.Keys(b.addresses)), keysPerSend) {
 		var claims []api.Claim

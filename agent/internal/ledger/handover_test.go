@@ -31,7 +31,7 @@ func TestNewNetworkGetsTheEndsOfRecentLeases(t *testing.T) {
 
 func TestNewNameAtAnotherMapSendsItsRoutes(t *testing.T) {
 	b := newBench(t)
-	b.routes = map[Listener]Backend{{"edge", 443}: {"cart", 80}}
+	b.routes = map[Listener]Backend{{"edge", 443}: {Service: "cart", Port: 80}}
 	b.see(99)
 	b.see(100)
 	b.Forget()

@@ -31,9 +31,9 @@ func playHistory(s scene, random *rand.Rand) {
 		end = start.Add(upTo(20 * time.Second))
 		lives = append(lives, &life{name: fmt.Sprint("tenant-", len(lives)), start: start, end: end, lag: upTo(testDelay - time.Second), node: []string{"", "n1"}[random.IntN(2)]})
 	}
-	front := holder("front").at(address, Heard)
+	virtualIP := holder("front").at(address, Heard)
 	for now := second(0); now.Before(second(250)); now = now.Add(upTo(4 * time.Second)) {
-		holders := []*Holder{front}
+		holders := []*Holder{virtualIP}
 		for _, l := range lives {
 			if h, ok := l.shown(now); ok && l.node != "" {
 				holders = append(holders, h)

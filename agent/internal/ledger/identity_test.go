@@ -64,9 +64,9 @@ func TestSourceOnAnEarlierCopyOfItsDirectoryListsAfresh(t *testing.T) {
 	b.see(200, db)
 	b.wantListed("db")
 	b.wantNoneLate()
-	once := b.source.book.Floor
+	once := b.source.state.Floor
 	b.restart()
-	if b.see(201, db); b.source.book.Floor != once {
+	if b.see(201, db); b.source.state.Floor != once {
 		t.Error("it begins afresh at each start")
 	}
 }
@@ -77,8 +77,8 @@ func TestCursorOutlastsARestart(t *testing.T) {
 		return Snapshot{Known: second(1), Taken: second(1), Cursor: Cursor{"pods": "7"}}, nil
 	}
 	err := b.source.step(t.Context())
-	if b.restart(); err != nil || b.source.book.Cursor["pods"] != "7" {
-		t.Errorf("the cursor is %v after %v", b.source.book.Cursor, err)
+	if b.restart(); err != nil || b.source.state.Cursor["pods"] != "7" {
+		t.Errorf("the cursor is %v after %v", b.source.state.Cursor, err)
 	}
 }
 
@@ -98,13 +98,13 @@ func TestListingSaysAgainThatAServiceWithNoWorkloadsIsUnready(t *testing.T) {
 	if len(listed) != 1 || listed[0].Kind != api.Unready || !listed[0].Time.Equal(second(20)) {
 		t.Errorf("it lists %+v", listed)
 	}
-	if b.see(40 + 31*24*3600); len(b.source.book.statuses) > 0 {
-		t.Errorf("a month later the book has %v", b.source.book.statuses)
+	if b.see(40 + 31*24*3600); len(b.source.state.statuses) > 0 {
+		t.Errorf("a month later the book has %v", b.source.state.statuses)
 	}
 }
 
 func TestServicesThatHaveVanishedAreBounded(t *testing.T) {
-	b := newBook()
+	b := newState()
 	for i := range maxVanished + 2 {
 		b.statuses[fmt.Sprint("session-", i)] = status{Unready, mark(float64(i))}
 	}

@@ -31,11 +31,11 @@ func labelsOf(holders []*Holder) map[string]api.Labels {
 // sendLabels tells the map of the labels that are new to the epoch. A service that has lost all its holders
 // keeps its last, since that is when its team is wanted. Leases go on if the map has no room for labels.
 func (s *source) sendLabels(ctx context.Context) error {
-	labels := s.book.labels
+	labels := s.state.labels
 	var news []api.ServiceLabels
 	for service, l := range labels {
 		if sent, has := s.labelled[service]; !has || sent != l {
-			news = append(news, api.ServiceLabels{Service: s.book.prefixed(service), Labels: l})
+			news = append(news, api.ServiceLabels{Service: s.state.prefixed(service), Labels: l})
 		}
 	}
 	defer func() { s.sender.Services = nil }()

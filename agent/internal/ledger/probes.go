@@ -8,7 +8,7 @@ import (
 
 // expect takes in a snapshot's probes. One that the fleet has had is announced even if it has gone by the time
 // that the map answers: its machine's calls are missing all the same.
-func (b *book) expect(probes []api.ExpectedProbe) {
+func (b *state) expect(probes []api.ExpectedProbe) {
 	had := make(map[api.ExpectedProbe]bool, len(b.probes))
 	for _, p := range slices.Concat(b.probes, b.Unannounced) {
 		had[p] = true
@@ -27,19 +27,19 @@ func (b *book) expect(probes []api.ExpectedProbe) {
 	}
 }
 
-// withdrawFormerProbes takes back what was announced with the book's Cluster. The probes get a new one first, so theirs will never report by those names.
+// withdrawFormerProbes takes back what was announced with the state's Cluster. The probes get a new one first, so theirs will never report by those names.
 func (s *source) withdrawFormerProbes(snapshot *Snapshot) {
-	if s.book.Cluster == s.Cluster || snapshot.ProbesIn == nil {
+	if s.state.Cluster == s.Cluster || snapshot.ProbesIn == nil {
 		return
 	}
-	former := snapshot.ProbesIn(s.book.Cluster)
+	former := snapshot.ProbesIn(s.state.Cluster)
 	for i := range former {
 		former[i].Withdrawn = true
 	}
-	s.book.expect(slices.Concat(snapshot.Probes, former))
+	s.state.expect(slices.Concat(snapshot.Probes, former))
 }
 
 // forgetAnnounced drops the probes that the map has taken from those that are saved for it.
 func (s *source) forgetAnnounced() {
-	s.book.Unannounced = slices.DeleteFunc(s.book.Unannounced, func(p api.ExpectedProbe) bool { return s.announced[p] })
+	s.state.Unannounced = slices.DeleteFunc(s.state.Unannounced, func(p api.ExpectedProbe) bool { return s.announced[p] })
 }

@@ -42,7 +42,7 @@ const (
 
 // setStatuses adds a change for each service whose readiness is new or has changed. One
 // that is not in statuses has no workloads, so it is unready, and is listed as that for keepUnready.
-func (b *book) setStatuses(statuses map[string]status, now hop.Time) {
+func (b *state) setStatuses(statuses map[string]status, now hop.Time) {
 	var vanished []statusChange
 	for service, was := range b.statuses {
 		if _, stays := statuses[service]; stays {
@@ -71,7 +71,7 @@ func (b *book) setStatuses(statuses map[string]status, now hop.Time) {
 	}
 }
 
-func (b *book) forgetVanished(vanished []statusChange, now hop.Time) {
+func (b *state) forgetVanished(vanished []statusChange, now hop.Time) {
 	oldest := now.Add(-keepUnready)
 	if len(vanished) > maxVanished {
 		slices.SortFunc(vanished, func(a, b statusChange) int { return cmp.Compare(a.Since, b.Since) })

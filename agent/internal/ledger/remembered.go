@@ -6,12 +6,12 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// A front with no backends remembers its last ones, since the calls that it rejects were meant for them.
+// A virtual IP with no backends remembers its last ones, since the calls that it rejects were meant for them.
 //
 // Invariant: a remembered backend is sure only if the source has seen that it was among the last. Otherwise it
-// is only possible, until the front has backends again. No backend is sure for a gap in which they may have changed.
+// is only possible, until the virtual IP has backends again. No backend is sure for a gap in which they may have changed.
 
-// doubtBackends applies that to a front, whose owner may be the one on record. It returns the owner to go on with.
+// doubtBackends applies that to a virtual IP, whose owner may be the one on record. It returns the owner to go on with.
 func (r *round) doubtBackends(h *Holder, owner Owner) Owner {
 	var last []string
 	if h.Front.Missed && h.Unsure && owner != h.Owner {
@@ -34,7 +34,7 @@ func (r *round) doubtBackends(h *Holder, owner Owner) Owner {
 		for _, service := range slices.Concat(remembered, last) {
 			has := func(c routeClaim) bool { return c.lasts() && c.To.Service == service }
 			if remembers && !slices.ContainsFunc(r.routes[l], has) {
-				r.addRouteClaim(l, routeClaim{Span: Span{r.now, hop.Forever}, To: Backend{Service: service}, Unsure: true, Front: h.Workload})
+				r.addRouteClaim(l, routeClaim{Span: Span{r.now, hop.Forever}, To: Backend{Service: service}, Unsure: true, VirtualIP: h.Workload})
 			}
 		}
 	}
@@ -42,7 +42,7 @@ func (r *round) doubtBackends(h *Holder, owner Owner) Owner {
 }
 
 // missedLast reports whether no snapshot shows which backends a listener had last, given those on record and those that have left since.
-func (r *round) missedLast(l Listener, f *Front, remembered, left []string) bool {
+func (r *round) missedLast(l Listener, f *VirtualIP, remembered, left []string) bool {
 	stranger := slices.ContainsFunc(left, func(service string) bool {
 		return !slices.ContainsFunc(r.routes[l], func(c routeClaim) bool { return c.To.Service == service })
 	})
@@ -50,7 +50,7 @@ func (r *round) missedLast(l Listener, f *Front, remembered, left []string) bool
 }
 
 // sureBackends returns the services that a listener is on record as leading to.
-func (b *book) sureBackends(l Listener) (services []string) {
+func (b *state) sureBackends(l Listener) (services []string) {
 	for _, c := range b.routes[l] {
 		if c.lasts() && c.sure() {
 			services = append(services, c.To.Service)

@@ -22,7 +22,7 @@ func TestBesideOtherSources(t *testing.T) {
 	scenes := map[string]func(scene){
 		"line is back when the tenant leaves":        lineIsBack,
 		"next tenant is reported late":               nextTenantIsLate,
-		"front changes owner after a takeover":       frontChangesOwner,
+		"front changes owner after a takeover":       virtualIPChangesOwner,
 		"pod goes at an unknown time beside a rival": podGoesBesideARival,
 		"exit is reported after a lost directory":    exitAfterLostDirectory,
 		"pod is deleted by force beside a rival":     podIsDeletedBesideARival,
@@ -113,12 +113,12 @@ func nextTenantIsLate(s scene) {
 	s.want("cart", 88.8, 89, 119)
 }
 
-func frontChangesOwner(s scene) {
-	front := holder("shop").at(address, Heard)
-	s.seeEach(70, 82, front)
+func virtualIPChangesOwner(s scene) {
+	virtualIP := holder("shop").at(address, Heard)
+	s.seeEach(70, 82, virtualIP)
 	s.byHand(acquire(81.5, address, "db"))
-	front.Service = "canary"
-	s.seeEach(82, 100, front)
+	virtualIP.Service = "canary"
+	s.seeEach(82, 100, virtualIP)
 	s.byHand(release(110, address, "db"))
 	s.want("shop", 80.9)
 	s.want("db", 81.5, 82, 109)

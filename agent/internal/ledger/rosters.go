@@ -15,12 +15,12 @@ type Roster map[netip.Prefix]Entry
 type Entry struct {
 	// After is a time before which it was not listed, or 0.
 	After hop.Time `json:"after,omitempty"`
-	// Led is the service of the last member that it led to, if any. It is api.Wildcard if a book that kept no rosters may have known one.
+	// Led is the service of the last member that it led to, if any. It is api.Wildcard if a state that kept no rosters may have known one.
 	Led string `json:"led,omitempty"`
 }
 
 // entry returns that of an address which a roster has now, and has had since written.
-func (b *book) entry(roster string, address netip.Prefix, written hop.Time) Entry {
+func (b *state) entry(roster string, address netip.Prefix, written hop.Time) Entry {
 	had, seen := b.rosters[roster]
 	switch e, ok := had[address]; {
 	case ok:
@@ -33,7 +33,7 @@ func (b *book) entry(roster string, address netip.Prefix, written hop.Time) Entr
 	return Entry{}
 }
 
-func (b *book) setRosters(rosters map[string]Roster) {
+func (b *state) setRosters(rosters map[string]Roster) {
 	for _, either := range []map[string]Roster{b.rosters, rosters} {
 		for name := range either {
 			if was, is := b.rosters[name], rosters[name]; was == nil || is == nil || !maps.Equal(was, is) {

@@ -21,21 +21,21 @@ type routeClaim struct {
 	To Backend `json:"to,omitzero"`
 	// Since is as a tenancy's.
 	Since hop.Time `json:"since,omitempty"`
-	// Unsure says that the listener only may have forwarded there. One that lasts is a front's, whose last backends are in doubt.
+	// Unsure says that the listener only may have forwarded there. One that lasts is a virtual IP's, whose last backends are in doubt.
 	Unsure bool `json:"unsure,omitempty"`
-	// Front is the workload whose listener it is, if any.
-	Front string `json:"front,omitempty"`
+	// VirtualIP is the workload whose listener it is, if any.
+	VirtualIP string `json:"front,omitempty"`
 }
 
 func (c routeClaim) lasts() bool { return c.Until == hop.Forever }
 
 func (c routeClaim) known() bool { return c.To != Backend{} }
 
-func (c routeClaim) sure() bool { return c.known() && !c.Unsure }
+func (c routeClaim) sure() bool { return c.known() && !c.Unsure && !c.To.Possible }
 
 func anyRouteClaim(routeClaim) bool { return true }
 
-// everyPort is that of the listener whose claims say when the fleet has a middlebox of the service, or a front of one. The map then
+// everyPort is that of the listener whose claims say when the fleet has a middlebox of the service, or a virtual IP of one. The map then
 // follows another fleet's route only on a port for which this one has the same.
 const everyPort = 0
 
@@ -51,25 +51,25 @@ func (v view) appendRoutes(dst []api.Claim, l Listener, claims []routeClaim) []a
 			subject.Port, subject.Backend = api.SharedPort, l.Service
 		}
 		dst = append(dst, v.claim(subject, times, c.Since))
-		if c.Unsure && c.Front != "" { // It may as well lead to a backend that was never seen.
+		if c.Unsure && c.VirtualIP != "" { // It may as well lead to a backend that was never seen.
 			dst = append(dst, v.claim(api.Claim{Service: l.Service, Port: l.Port}, times, 0))
 		}
 	}
 	return dst
 }
 
-func (b *book) setRouteClaims(l Listener, claims []routeClaim) {
+func (b *state) setRouteClaims(l Listener, claims []routeClaim) {
 	b.routes[l], b.unsaved.listeners[l], b.unsent.listeners[l] = claims, true, true
 	b.backlog++
 }
 
-func (b *book) addRouteClaim(l Listener, c routeClaim) {
+func (b *state) addRouteClaim(l Listener, c routeClaim) {
 	c.ID = b.newID()
 	b.setRouteClaims(l, append(b.routes[l], c))
 }
 
 // endRouteClaims ends the claims of l that last and match.
-func (b *book) endRouteClaims(l Listener, at hop.Time, match func(routeClaim) bool) {
+func (b *state) endRouteClaims(l Listener, at hop.Time, match func(routeClaim) bool) {
 	claims := b.routes[l]
 	for i, c := range claims {
 		if c.lasts() && match(c) {
@@ -80,7 +80,7 @@ func (b *book) endRouteClaims(l Listener, at hop.Time, match func(routeClaim) bo
 }
 
 // doubt says that the backend of l is not known for a time, but for what the claims that match cover.
-func (b *book) doubt(l Listener, s Span, match func(routeClaim) bool) {
+func (b *state) doubt(l Listener, s Span, match func(routeClaim) bool) {
 	s.From = max(s.From, b.Floor)
 	for _, c := range slices.SortedFunc(slices.Values(b.routes[l]), func(a, b routeClaim) int { return cmp.Compare(a.From, b.From) }) {
 		if match(c) && c.meets(s) {
@@ -137,24 +137,24 @@ func (r *round) restateRoutes(listeners []Listener) {
 
 // setFrontedRoutes sets the wanted routes.
 //
-// Invariant: a route goes on from the last snapshot only under the front that had it, and only if that has led nowhere else since.
+// Invariant: a route goes on from the last snapshot only under the virtual IP that had it, and only if that has led nowhere else since.
 func (r *round) setFrontedRoutes(holders []*Holder) {
-	fronts := map[Listener][]string{}
+	virtualIPs := map[Listener][]string{}
 	for _, h := range holders {
 		for i := 0; h.Front != nil && i < len(h.Front.Listeners); i++ {
 			l := h.Front.Listeners[i]
-			fronts[l] = append(fronts[l], h.Workload)
+			virtualIPs[l] = append(virtualIPs[l], h.Workload)
 			r.endRerouted(l, h.Front)
 		}
 	}
-	for l, own := range fronts {
-		r.endRouteClaims(l, r.Known, func(c routeClaim) bool { return c.Front != "" && !slices.Contains(own, c.Front) })
+	for l, own := range virtualIPs {
+		r.endRouteClaims(l, r.Known, func(c routeClaim) bool { return c.VirtualIP != "" && !slices.Contains(own, c.VirtualIP) })
 	}
 	r.setRoutes(r.wanted)
-	for l, own := range fronts {
+	for l, own := range virtualIPs {
 		for i, c := range r.routes[l] {
-			if c.Front == "" && c.lasts() && c.known() {
-				r.routes[l][i].Front, r.unsaved.listeners[l] = own[0], true
+			if c.VirtualIP == "" && c.lasts() && c.known() {
+				r.routes[l][i].VirtualIP, r.unsaved.listeners[l] = own[0], true
 			}
 		}
 	}
@@ -162,7 +162,7 @@ func (r *round) setFrontedRoutes(holders []*Holder) {
 
 // endRerouted ends a listener's routes at the last snapshot, if it has had backends since that this one may not show. If those were all
 // of the one service on record, that is still its last.
-func (r *round) endRerouted(l Listener, f *Front) {
+func (r *round) endRerouted(l Listener, f *VirtualIP) {
 	if rest := f.Rerouted.Remaining; f.Rerouted.Shrunk > r.Known && r.wanted[l].Service == "" && !slices.Contains(rest, "") {
 		r.endRouteClaims(l, r.Known, func(c routeClaim) bool { return c.known() && !slices.Contains(rest, c.To.Service) })
 	}
@@ -186,7 +186,7 @@ func (r *round) endRerouted(l Listener, f *Front) {
 func (r *round) setRoutes(routes map[Listener]Backend) {
 	for l := range r.routes {
 		for _, d := range r.dissents[l.Service] {
-			agrees := func(c routeClaim) bool { return !c.known() || c.To == d.routes[l.Port] }
+			agrees := func(c routeClaim) bool { return !c.known() || c.To.Possible || c.To == d.routes[l.Port] }
 			for _, c := range r.routes[l] {
 				if !agrees(c) {
 					r.doubt(l, d.within(c.Span).within(Span{r.Complete, r.now}), agrees)
@@ -205,7 +205,7 @@ func (r *round) setRoutes(routes map[Listener]Backend) {
 	}
 }
 
-// beginRoute has l forward to a backend from now on, unless it does. A route that a new book finds has no Since.
+// beginRoute has l forward to a backend from now on, unless it does. A route that a new state finds has no Since.
 func (r *round) beginRoute(l Listener, to Backend) {
 	next := routeClaim{Span: Span{r.now, hop.Forever}, To: to, Since: r.Known}
 	for _, c := range r.routes[l] {
@@ -224,9 +224,9 @@ func (r *round) beginRoute(l Listener, to Backend) {
 
 func isMiddlebox(role api.Role) bool { return role == api.RoleProxy || role == api.RoleGateway }
 
-// middleboxes returns the tenancies of proxies and gateways by service. A front forwards nothing itself, but the calls
+// middleboxes returns the tenancies of proxies and gateways by service. A virtual IP forwards nothing itself, but the calls
 // that one rejects for a middlebox are judged by the middlebox's routes.
-func (b *book) middleboxes() map[string]tenancies {
+func (b *state) middleboxes() map[string]tenancies {
 	found := map[string]tenancies{}
 	for _, ts := range b.addresses {
 		for _, t := range ts {
@@ -238,8 +238,8 @@ func (b *book) middleboxes() map[string]tenancies {
 	return found
 }
 
-// doubtForgotten is doubtUnrouted for the past from a time on, for a map that lacks the routes that the book has forgotten.
-func (b *book) doubtForgotten(from hop.Time) {
+// doubtForgotten is doubtUnrouted for the past from a time on, for a map that lacks the routes that the state has forgotten.
+func (b *state) doubtForgotten(from hop.Time) {
 	middleboxes := b.middleboxes()
 	for l := range b.routes {
 		for _, t := range middleboxes[l.Service] {
@@ -249,7 +249,7 @@ func (b *book) doubtForgotten(from hop.Time) {
 }
 
 // doubtUnrouted keeps other sources' routes from the calls of this fleet's middleboxes, which may send them
-// elsewhere. While one of those holds an address, each port of its service that the book or a holder knows of has a claim.
+// elsewhere. While one of those holds an address, each port of its service that the state or a holder knows of has a claim.
 func (r *round) doubtUnrouted() {
 	for l := range r.routes {
 		r.listeners[l] = true

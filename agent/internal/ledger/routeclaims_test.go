@@ -18,12 +18,12 @@ const (
 // gateway returns a pod of edge, which sends port 443 to a backend.
 func gateway(name, address, backend string) *Holder {
 	h := holder(name).at(address, Assigned)
-	h.Owner, h.Member, h.Routes = Owner{"edge", api.RoleGateway}, true, map[uint16]Backend{443: {backend, 80}}
+	h.Owner, h.Member, h.Routes = Owner{"edge", api.RoleGateway}, true, map[uint16]Backend{443: {Service: backend, Port: 80}}
 	return h
 }
 
 func edgeTo(backend string) map[Listener]Backend {
-	return map[Listener]Backend{{"edge", 443}: {backend, 80}}
+	return map[Listener]Backend{{"edge", 443}: {Service: backend, Port: 80}}
 }
 
 // wantSaid checks what the source says of port 443 of a service at some times.
@@ -103,20 +103,20 @@ func TestProxyWithNoRouteIsSaidToBeOfThisFleetToo(t *testing.T) {
 }
 
 func TestServiceWithNoPodsBarsNoRoute(t *testing.T) {
-	b, front := newBench(t), holder("front").at("10.96.0.1", Assigned)
-	front.Owner, front.Front, b.routes = Owner{"edge", api.RoleGateway}, &Front{Version: 1}, edgeTo("cart")
-	b.see(10, front, gateway("edge-1", address, "cart").started(0))
+	b, virtualIP := newBench(t), holder("front").at("10.96.0.1", Assigned)
+	virtualIP.Owner, virtualIP.Front, b.routes = Owner{"edge", api.RoleGateway}, &VirtualIP{Version: 1}, edgeTo("cart")
+	b.see(10, virtualIP, gateway("edge-1", address, "cart").started(0))
 	b.routes = nil
-	b.see(11, front)
-	b.see(12, front)
+	b.see(11, virtualIP)
+	b.see(12, virtualIP)
 	b.wantSaid("edge", silent, 12)
 }
 
 func TestRouteThatWasEditedAndPutBackUnseenIsNotKnownForThatTime(t *testing.T) {
 	for written, between := range map[float64]string{5: "db", 30: ""} {
 		b, edge := newBench(t), holder("edge").started(0)
-		edge.Role, edge.Member, edge.Routes = api.RoleGateway, true, map[uint16]Backend{443: {"db", 80}}
-		b.routes = map[Listener]Backend{{"edge", 443}: {"db", 80}}
+		edge.Role, edge.Member, edge.Routes = api.RoleGateway, true, map[uint16]Backend{443: {Service: "db", Port: 80}}
+		b.routes = map[Listener]Backend{{"edge", 443}: {Service: "db", Port: 80}}
 		b.see(10, edge)
 		b.see(11, edge)
 		edge.RoutesEdited = mark(written)
@@ -202,7 +202,7 @@ func TestAnUndatedRouteIsPossibleUntilTheLastChangeOfAny(t *testing.T) {
 func TestNewSettingsDateRoutesAsLeases(t *testing.T) {
 	b, edge := newBench(t), gateway("edge-1", address, "cart").started(0)
 	b.routes = edgeTo("cart")
-	b.routes[Listener{"edge", 80}] = Backend{"cart", 80}
+	b.routes[Listener{"edge", 80}] = Backend{Service: "cart", Port: 80}
 	b.see(10, edge)
 	b.routes = edgeTo("cart")
 	b.see(11, edge)

@@ -20,12 +20,14 @@ type Listener struct {
 type Backend struct {
 	Service string `json:"backend"`
 	Port    uint16 `json:"backend_port,omitempty"`
+	// Possible says that only some of the calls may go there, as by their host or path.
+	Possible bool `json:"possible,omitempty"`
 }
 
 // each yields the backends that b lists.
 func (b Backend) each(yield func(Backend) bool) {
 	for service := range strings.SplitSeq(b.Service, ",") {
-		if service != "" && !yield(Backend{service, b.Port}) {
+		if service != "" && !yield(Backend{service, b.Port, b.Possible}) {
 			return
 		}
 	}
@@ -50,7 +52,7 @@ func Fields(text string) []string {
 func ParseRoute(text string) (uint16, Backend, error) {
 	listens, target, _ := strings.Cut(text, "=")
 	name, forwards, hasPort := strings.Cut(target, ":")
-	port, backend := parsePort(listens), Backend{name, parsePort(forwards)}
+	port, backend := parsePort(listens), Backend{Service: name, Port: parsePort(forwards)}
 	if port == 0 || hasPort && backend.Port == 0 || strings.Contains(name, "=") || api.CheckName("backend", name) != nil {
 		return 0, Backend{}, fmt.Errorf("route %q is not PORT=BACKEND or PORT=BACKEND:PORT", text)
 	}

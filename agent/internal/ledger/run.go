@@ -57,13 +57,13 @@ func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
 	}
 	if cfg.Recall != nil {
 		cfg.Recall(Record{
-			Owner:       func(h *Holder) (Owner, bool) { return s.book.recorded(h) },
-			Entry:       func(roster string, a Address) Entry { return s.book.entry(roster, a.Range, a.Written) },
-			Unreachable: s.book.unreachable(), Reserved: s.book.Reserved, Known: s.book.Known, PartCursor: s.book.partCursor,
+			Owner:       func(h *Holder) (Owner, bool) { return s.state.recorded(h) },
+			Entry:       func(roster string, a Address) Entry { return s.state.entry(roster, a.Range, a.Written) },
+			Unreachable: s.state.unreachable(), Reserved: s.state.Reserved, Known: s.state.Known, PartCursor: s.state.partCursor,
 		})
 	}
 	if cfg.Resume != nil {
-		cfg.Resume(s.book.Cursor)
+		cfg.Resume(s.state.Cursor)
 	}
 	for {
 		if err := s.step(ctx); ctx.Err() == nil {
@@ -77,11 +77,11 @@ func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
 	}
 }
 
-// A source is the shell around a book. Its Config.Source is set by its first step.
+// A source is the shell around a state. Its Config.Source is set by its first step.
 type source struct {
 	Config
 	store store
-	book  *book
+	state *state
 	look  func() (Snapshot, error)
 	// sender has the epoch of the Config's identity.
 	sender *client.ClaimSource
@@ -98,7 +98,7 @@ type source struct {
 	// problem is what was last logged, at loggedAt.
 	problem  string
 	loggedAt time.Time
-	// lacksDropped says that the map may lack claims that the book has dropped, until the listing has ended.
+	// lacksDropped says that the map may lack claims that the state has dropped, until the resync has ended.
 	lacksDropped bool
 }
 
@@ -108,9 +108,9 @@ func open(cfg Config, look func() (Snapshot, error)) (*source, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.book = b
+	s.state = b
 	if b.strays = slices.Clone(b.Strays); len(b.strays) == 0 {
-		b.strays = []stray{{Span: b.Strayed}}
+		b.strays = []unseenRun{{Span: b.Strayed}}
 	}
 	if b.Source != "" && b.Cluster == cfg.Cluster {
 		s.Source = cmp.Or(cfg.Source, b.Source)
@@ -126,7 +126,7 @@ func open(cfg Config, look func() (Snapshot, error)) (*source, error) {
 
 func (s *source) identity() identity { return identity{s.Source, s.Cluster, s.Scope, s.ServicePrefix} }
 
-func (s *source) changed() bool { return !reflect.DeepEqual(s.book.identity, s.identity()) }
+func (s *source) changed() bool { return !reflect.DeepEqual(s.state.identity, s.identity()) }
 
 // step takes a snapshot, and sends what the map lacks.
 func (s *source) step(ctx context.Context) error {
@@ -134,9 +134,9 @@ func (s *source) step(ctx context.Context) error {
 		return err
 	}
 	snapshot, problem := Snapshot{}, error(nil)
-	if s.book.backlog < maxBacklog || s.changed() {
+	if s.state.backlog < maxBacklog || s.changed() {
 		if snapshot, problem = s.look(); problem == nil {
-			s.book.update(snapshot, s.Delay)
+			s.state.update(snapshot, s.Delay)
 		}
 	}
 	if s.changed() {
@@ -178,30 +178,30 @@ func (s *source) connect(ctx context.Context) error {
 		return err
 	}
 	progress, settled := hop.At(standing.Progress), hop.At(standing.SettledBefore)
-	if progress > max(s.book.Stated, s.book.Floor) || progress != 0 && s.book.Known == 0 {
+	if progress > max(s.state.Stated, s.state.Floor) || progress != 0 && s.state.Known == 0 {
 		s.startAfresh(progress)
 		s.sender.Relist = true
 	}
-	if progress == 0 && s.book.Forgotten == (Span{}) { // The book does not say how much of what it has dropped a map has taken, but this one lacks it all.
-		s.book.Forgotten = s.book.Dropped
+	if progress == 0 && s.state.Forgotten == (Span{}) { // The state does not say how much of what it has dropped a map has taken, but this one lacks it all.
+		s.state.Forgotten = s.state.Dropped
 	}
-	if s.book.Known == 0 {
-		s.book.Floor = max(s.book.Floor, settled)
+	if s.state.Known == 0 {
+		s.state.Floor = max(s.state.Floor, settled)
 	}
 	// A source that is started at a map that does not know it is a new one there. One that was running
 	// is late, as the map has replaced its own: all its claims are sent, so the map marks the windows that lacked them.
 	if s.first = 0; progress == 0 && !s.connected {
 		s.first = settled
 	}
-	s.announced, s.labelled, s.lacksDropped = nil, nil, s.book.Dropped.Until > progress
+	s.announced, s.labelled, s.lacksDropped = nil, nil, s.state.Dropped.Until > progress
 	if !s.changed() {
-		s.book.doubtForgotten(max(progress, settled))
-		s.book.listAll()
+		s.state.doubtForgotten(max(progress, settled))
+		s.state.listAll()
 	}
 	return nil
 }
 
-// identify gives the source its name, and a new book its identity and instance.
+// identify gives the source its name, and a new state its identity and instance.
 func (s *source) identify(ctx context.Context) error {
 	if s.Source == "" {
 		ctx, cancel := context.WithTimeout(ctx, sendTimeout)
@@ -212,22 +212,22 @@ func (s *source) identify(ctx context.Context) error {
 		}
 		s.Source = name
 	}
-	if s.book.Source == "" {
-		s.book.identity = s.identity()
+	if s.state.Source == "" {
+		s.state.identity = s.identity()
 	}
-	s.book.Instance = cmp.Or(s.book.Instance, rand.Text())
-	return s.store.save(s.book)
+	s.state.Instance = cmp.Or(s.state.Instance, rand.Text())
+	return s.store.save(s.state)
 }
 
-// startAfresh replaces a book that lacks what the source has told the map: its directory is empty, or an
-// earlier copy. The new book starts at the map's progress, which is where the claims that it leaves out stop being sure.
+// startAfresh replaces a state that lacks what the source has told the map: its directory is empty, or an
+// earlier copy. The new state starts at the map's progress, which is where the claims that it leaves out stop being sure.
 func (s *source) startAfresh(progress hop.Time) {
 	s.Log.Warn("the cluster knows more of this source than it does, since its directory is empty or an earlier copy; listing the leases afresh",
 		"source", s.Source, "progress", progress.UTC())
-	b := newBook()
-	b.identity, b.Instance, b.Floor, b.lost = s.book.identity, s.book.Instance, progress, true
+	b := newState()
+	b.identity, b.Instance, b.Floor, b.lost = s.state.identity, s.state.Instance, progress, true
 	b.Dropped = Span{1, progress}
-	s.book, s.store = b, store{dir: s.Dir}
+	s.state, s.store = b, store{dir: s.Dir}
 }
 
 func (s *source) report(err error) {
@@ -243,7 +243,7 @@ func (s *source) report(err error) {
 	s.problem, s.loggedAt = problem, time.Now()
 	switch {
 	case err == nil:
-		s.Log.Info("sending leases", "source", s.Source, "addresses", len(s.book.addresses))
+		s.Log.Info("sending leases", "source", s.Source, "addresses", len(s.state.addresses))
 	case api.CodeOf(err) == api.CodeConflict:
 		s.Log.Error("another agent sends under this source's name, so these leases are refused and no window settles; "+
 			"give each fleet its own --cluster or --source, or stop the other agent (after a lost --dir, this clears within a minute)", "source", s.Source, "reason", err)

@@ -87,7 +87,7 @@ func TestRefusedInstanceSaysWhatToSet(t *testing.T) {
 
 func TestNewSettingsMoveEveryLease(t *testing.T) {
 	b, cart, dead := newBench(t), holder("cart").started(0), holder("dead").at("192.0.2.1", Assigned)
-	cart.Readiness, b.routes = Ready, map[Listener]Backend{{"edge", 443}: {"cart", 80}}
+	cart.Readiness, b.routes = Ready, map[Listener]Backend{{"edge", 443}: {Service: "cart", Port: 80}}
 	b.see(10, cart, dead, holder("gone").at("10.0.0.8", Assigned).started(0))
 	b.see(100, cart, dead, holder("gone").at("10.0.0.8", Assigned).started(0))
 	dead.Owner, dead.Unsure = Owner{Service: "fallback"}, true
@@ -161,14 +161,14 @@ func TestSourceWithALostDirectoryCoversItsDowntime(t *testing.T) {
 
 func TestSourceListsAgainWhatARestoreHasLost(t *testing.T) {
 	b, db, job := newBench(t), holder("db").at("10.0.0.8", Assigned).started(0), holder("new-job").started(150)
-	db.Readiness, b.routes = Ready, map[Listener]Backend{{"edge", 443}: {"old-job", 80}}
+	db.Readiness, b.routes = Ready, map[Listener]Backend{{"edge", 443}: {Service: "old-job", Port: 80}}
 	b.see(100, db, holder("old-job").started(0))
 	b.see(140, db)
-	b.routes = map[Listener]Backend{{"edge", 443}: {"new-job", 80}}
+	b.routes = map[Listener]Backend{{"edge", 443}: {Service: "new-job", Port: 80}}
 	b.see(160, db, job)
 	b.see(200, db, job)
 
-	// The cluster ends whatever is not listed, so only the listing is looked at.
+	// The cluster ends whatever is not listed, so only the resync is looked at.
 	b.Forget()
 	restored := api.LeaseResponse{Progress: second(90)}
 	b.Answer(func(r api.LeaseRequest) (api.LeaseResponse, *api.Error) {

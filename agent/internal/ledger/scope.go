@@ -22,10 +22,10 @@ func (pools Pools) Hold(p netip.Prefix) bool {
 	return i >= 0 && pools[i].Bits() <= p.Bits() && pools[i].Contains(p.Addr())
 }
 
-// leaseScope returns the pools, and all else on which the book has a claim.
+// leaseScope returns the pools, and all else on which the state has a claim.
 //
-// Invariant: every claim that the book can send or revise is inside the scope.
-func (b *book) leaseScope() api.LeaseScope {
+// Invariant: every claim that the state can send or revise is inside the scope.
+func (b *state) leaseScope() api.LeaseScope {
 	scope := api.LeaseScope{Prefixes: slices.Clone(b.pools)}
 	add := func(p netip.Prefix) {
 		switch {
@@ -60,7 +60,7 @@ func fitted(scope api.LeaseScope) api.LeaseScope {
 	return scope
 }
 
-// A scopeCache has a book's scope as of one round, and what is stated of it.
+// A scopeCache has a state's scope as of one round, and what is stated of it.
 type scopeCache struct {
 	round         uint32
 	exact, fitted api.LeaseScope
@@ -68,7 +68,7 @@ type scopeCache struct {
 
 // statedScope returns the scope to state. It states nothing before the first round, when
 // the pools are unknown, so what the map was last told stands.
-func (b *book) statedScope() api.LeaseScope {
+func (b *state) statedScope() api.LeaseScope {
 	if c := &b.scope; c.round != b.rounds {
 		scope := b.leaseScope()
 		if c.round == 0 || !slices.Equal(scope.Prefixes, c.exact.Prefixes) || !slices.Equal(scope.Ranges, c.exact.Ranges) {

@@ -11,7 +11,7 @@ import (
 )
 
 func TestRangesOutsideThePoolsAreLeasedWhole(t *testing.T) {
-	b := newBook()
+	b := newState()
 	b.pools = NewPools(netip.MustParsePrefix("10.3.0.0/24"))
 	for _, text := range []string{"10.3.0.0/24", "10.3.0.7/32", "10.0.0.5/32", "10.0.0.0/8", "0.0.0.0/0"} {
 		b.addresses[netip.MustParsePrefix(text)] = nil
@@ -24,7 +24,7 @@ func TestRangesOutsideThePoolsAreLeasedWhole(t *testing.T) {
 func TestScopeOverTheLimitIsWidened(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for _, bits := range []int{32, 30} {
-		b := newBook()
+		b := newState()
 		for len(b.addresses) < api.MaxScope+5000 {
 			n := random.Uint32()
 			b.addresses[netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(n >> 16), byte(n >> 8), byte(n)}), bits).Masked()] = nil
@@ -42,7 +42,7 @@ func TestScopeOverTheLimitIsWidened(t *testing.T) {
 }
 
 func TestScopeHoldsWhatASourceClaimsAfterItsSilence(t *testing.T) {
-	b, cart := newBook(), holder("cart").started(0)
+	b, cart := newState(), holder("cart").started(0)
 	cart.Member, cart.Node = true, "n1"
 	seen := func(n float64) Snapshot {
 		return Snapshot{Known: second(n), Taken: second(n), Holders: []*Holder{cart}, Pools: NewPools(netip.MustParsePrefix("10.0.0.0/26")), Relisted: n > 10, Missed: n > 10}

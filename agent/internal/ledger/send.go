@@ -45,9 +45,9 @@ func (s *source) ask(ctx context.Context, request func(context.Context) (api.Lea
 }
 
 // keepWatch adds a round while the map does not answer, since a later snapshot would not show what
-// came and went. A new book must first learn where it stands.
+// came and went. A new state must first learn where it stands.
 func (s *source) keepWatch() {
-	b := s.book
+	b := s.state
 	if b.Known == 0 || b.backlog >= maxBacklog {
 		return
 	}
@@ -61,16 +61,16 @@ func (s *source) keepWatch() {
 
 func (s *source) newSender(id identity) *client.ClaimSource {
 	sender := s.Client.NewClaimSource(id.Source)
-	sender.Scope, sender.Instance, sender.Resumes = id.Scope, s.book.Instance, true
-	sender.Forgotten = s.book.forgotten()
+	sender.Scope, sender.Instance, sender.Resumes = id.Scope, s.state.Instance, true
+	sender.Forgotten = s.state.forgotten()
 	sender.SharesScope = true // That may be wider than the pools, which the source reserves itself.
 	return sender
 }
 
-// send saves the book, and then sends what the map lacks of it, and its progress.
+// send saves the state, and then sends what the map lacks of it, and its progress.
 func (s *source) send(ctx context.Context) error {
 	// Rounds may be added while it waits. Their progress is for the next send.
-	b, complete := s.book, s.book.Complete
+	b, complete := s.state, s.state.Complete
 	b.Stated, b.acknowledged = complete, 0 // They must forget nothing that is on its way.
 	if err := s.store.save(b); err != nil {
 		return err
@@ -121,8 +121,8 @@ func (s *source) send(ctx context.Context) error {
 
 // announceProbes tells the map of the probes that are new to the epoch.
 func (s *source) announceProbes(ctx context.Context) (err error) {
-	all := make(map[api.ExpectedProbe]bool, len(s.book.probes))
-	for _, p := range s.book.probes {
+	all := make(map[api.ExpectedProbe]bool, len(s.state.probes))
+	for _, p := range s.state.probes {
 		if all[p] = true; !s.announced[p] {
 			s.sender.Probes = append(s.sender.Probes, p)
 		}
@@ -151,9 +151,9 @@ func drain[K comparable](set *map[K]bool, size int, send func([]K) error) error 
 }
 
 func (s *source) sendPart(ctx context.Context, sender *client.ClaimSource, claims []api.Claim, events []api.Event, complete hop.Time) error {
-	if scope := s.book.statedScope(); scope.IsStated() {
-		// With no pools, the scope has only the addresses that the book still has.
-		scope.Unbounded = scope.Unbounded || s.lacksDropped && len(s.book.pools) == 0
+	if scope := s.state.statedScope(); scope.IsStated() {
+		// With no pools, the scope has only the addresses that the state still has.
+		scope.Unbounded = scope.Unbounded || s.lacksDropped && len(s.state.pools) == 0
 		sender.SetLeaseScope(scope)
 	}
 	answer, err := s.ask(ctx, func(ctx context.Context) (api.LeaseResponse, error) {

@@ -97,10 +97,10 @@ type Holder struct {
 	// Edited is a time by which what gives its addresses this Owner was last written, and RoutesEdited one by
 	// which its Routes were. Each is zero if that was when it was made. Created is when it was made.
 	Edited, RoutesEdited, Created hop.Time
-	// Timeless says that it may have had its addresses at any time before a new book, which an earlier one may have told another map.
+	// Timeless says that it may have had its addresses at any time before a new state, which an earlier one may have told another map.
 	Timeless bool
 	// Front is set if it only stands in front of other holders.
-	Front *Front
+	Front *VirtualIP
 	// Unseen is a time in which it may have run at other addresses, if its end was never reported.
 	Unseen Span
 	// Found is set if it may have had another Owner until then. Unlike Edited, it takes no time from a tenancy that is on record.
@@ -134,8 +134,8 @@ type Holder struct {
 	Deleted bool
 }
 
-// A Front is a holder whose Owner comes from the holders that it selects.
-type Front struct {
+// A VirtualIP is a holder whose Owner comes from the holders that it selects.
+type VirtualIP struct {
 	// Version is a hash that any change to it changes, and Selector one of what it selects.
 	Version, Selector uint64
 	// Backed is when the oldest of the holders that it selects was made.
@@ -151,9 +151,9 @@ type Front struct {
 	Missed bool
 }
 
-// A Rerouting has the changes to a front's backends that a snapshot may not show. A backend whose service is not known has "".
+// A Rerouting has the changes to a virtual IP's backends that a snapshot may not show. A backend whose service is not known has "".
 type Rerouting struct {
-	// Got has, by service, a time by which the front last got a backend.
+	// Got has, by service, a time by which the virtual IP last got a backend.
 	Got map[string]hop.Time
 	// Shrunk is a time by which it last lost some, and Remaining has the services of the others.
 	Shrunk    hop.Time
@@ -163,7 +163,7 @@ type Rerouting struct {
 }
 
 // outdates reports whether f has selected other holders since a time at which t had its owner.
-func (f *Front) outdates(t *tenancy, since hop.Time) bool {
+func (f *VirtualIP) outdates(t *tenancy, since hop.Time) bool {
 	for owner, at := range f.Left {
 		if at > since && at.Add(-Rounding) > t.From && owner != t.Owner && t.Role != api.RoleFront {
 			return true

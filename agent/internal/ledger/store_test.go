@@ -42,9 +42,9 @@ func TestLogOpensAtItsLastWholeRound(t *testing.T) {
 		if size == len(after) {
 			known, workloads = mark(20), 2
 		}
-		for _, ts := range b.source.book.addresses {
-			if b.source.book.Known != known || len(ts) != workloads {
-				t.Fatalf("%d of %d bytes give %+v and %d tenancies", size, len(after), b.source.book.summary, len(ts))
+		for _, ts := range b.source.state.addresses {
+			if b.source.state.Known != known || len(ts) != workloads {
+				t.Fatalf("%d of %d bytes give %+v and %d tenancies", size, len(after), b.source.state.summary, len(ts))
 			}
 		}
 	}
@@ -66,7 +66,7 @@ func TestDirectoryAndBookStaySmallUnderChurn(t *testing.T) {
 	b.restart()
 	info, err := os.Stat(filepath.Join(b.Dir, logFile))
 	rig.Check(t, err)
-	if kept := len(b.source.book.addresses); kept < len(holders) || kept > 5*len(holders) || info.Size() > 2*minLogBytes {
+	if kept := len(b.source.state.addresses); kept < len(holders) || kept > 5*len(holders) || info.Size() > 2*minLogBytes {
 		t.Errorf("%d addresses are kept, in %d bytes", kept, info.Size())
 	}
 }

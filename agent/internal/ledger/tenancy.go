@@ -37,11 +37,11 @@ type tenancy struct {
 	round uint16
 	// Trusted is the last time at which it was known and reachable, once it is not.
 	Trusted hop.Time `json:"trusted,omitempty"`
-	// Version and Selector are those of the holder's Front.
+	// Version and Selector are those of the holder's VirtualIP.
 	Version  uint64 `json:"version,omitempty"`
 	Selector uint64 `json:"selector,omitempty"`
 	// Since is the earliest that the stay may have begun, by which the map orders it among other sources' claims.
-	// A tenancy that only continues another has that one's. It is 0 if a lost book had it.
+	// A tenancy that only continues another has that one's. It is 0 if a lost state had it.
 	Since hop.Time `json:"since,omitempty"`
 
 	// Started is the latest Holder.Started with which it was listed.

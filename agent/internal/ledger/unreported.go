@@ -93,7 +93,7 @@ func (f fences) aroundAll(holders []*Holder) (ranges []netip.Prefix) {
 	return NewPools(ranges...)
 }
 
-func (b *book) statedUnreported() (list []api.Unreported) {
+func (b *state) statedUnreported() (list []api.Unreported) {
 	for _, u := range b.Unreported {
 		if len(u.In) == 0 {
 			list = append(list, api.Unreported{Period: u.period()})
@@ -106,7 +106,7 @@ func (b *book) statedUnreported() (list []api.Unreported) {
 }
 
 // dropUnreported follows a progress that the map has taken.
-func (b *book) dropUnreported(complete hop.Time) {
+func (b *state) dropUnreported(complete hop.Time) {
 	b.Unreported = slices.DeleteFunc(slices.Clone(b.Unreported), func(u unreported) bool {
 		over := u.Until <= complete && !u.Lasts
 		if over {

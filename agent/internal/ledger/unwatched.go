@@ -22,7 +22,7 @@ func (r *round) unwatched(h *Holder, written hop.Time) Span {
 	return Span{r.lastSeen(h), min(written, r.now)}
 }
 
-// lastSeen returns the time up to which the last snapshot had every change to h. A new book has had no
+// lastSeen returns the time up to which the last snapshot had every change to h. A new state has had no
 // snapshot, and answers for no time before its start.
 func (r *round) lastSeen(h *Holder) hop.Time {
 	if h.Resolved {
@@ -34,7 +34,7 @@ func (r *round) lastSeen(h *Holder) hop.Time {
 // followsGap reports whether holders may have been through several states since the last snapshot.
 func (r *round) followsGap() bool { return r.restarted || r.now > r.Known.Add(watchedWithin) }
 
-// ownerWritten returns a time by which the owner of t's address was last written. Nothing dates that if a front
+// ownerWritten returns a time by which the owner of t's address was last written. Nothing dates that if a virtual IP
 // has changed in a time with no snapshot, or has its owner from holders that may have come and gone unseen, or if
 // h's machine is dead, and so has kept nobody off the address.
 func (r *round) ownerWritten(t *tenancy, h *Holder, a Address) hop.Time {

@@ -16,9 +16,9 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// An oldBook is a book of release 0.4.1 or earlier, which has a record of events in the place of claims.
-type oldBook struct {
-	*book
+// An oldState is a state of release 0.4.1 or earlier, which has a record of events in the place of claims.
+type oldState struct {
+	*state
 	events map[netip.Prefix][]oldEvents
 	routes map[Listener][]routeChange
 	// unacknowledged has the events that the map may lack.
@@ -48,7 +48,7 @@ type storedRoute struct {
 	Past []routeChange `json:"past"`
 }
 
-func (o *oldBook) setRoutes(stored []storedRoute) {
+func (o *oldState) setRoutes(stored []storedRoute) {
 	o.routes = map[Listener][]routeChange{}
 	for _, r := range stored {
 		if o.routes[r.From] = r.Past; len(r.Past) == 0 {
@@ -57,9 +57,9 @@ func (o *oldBook) setRoutes(stored []storedRoute) {
 	}
 }
 
-// loadVersion3 returns the book of releases 0.3.0 to 0.4.1.
-func (s *store) loadVersion3() (*book, error) {
-	o := oldBook{book: newBook(), events: map[netip.Prefix][]oldEvents{}}
+// loadVersion3 returns the state of releases 0.3.0 to 0.4.1.
+func (s *store) loadVersion3() (*state, error) {
+	o := oldState{state: newState(), events: map[netip.Prefix][]oldEvents{}}
 	texts := sharedTexts{}
 	if err := s.replay(func(line []byte, inLastRound bool) bool {
 		var r struct {
@@ -89,15 +89,15 @@ func (s *store) loadVersion3() (*book, error) {
 		return nil, err
 	}
 	if o.LastID != 0 { // A crash came between the new log and its header.
-		return o.book, nil
+		return o.state, nil
 	}
 	return o.upgrade(), nil
 }
 
-// upgrade makes the book's claims. The map counts the old events only up to the progress that it has taken,
-// which may be less than was stated. So the claims go back as far as the book knows that nothing else happened.
-func (o *oldBook) upgrade() *book {
-	b := o.book
+// upgrade makes the state's claims. The map counts the old events only up to the progress that it has taken,
+// which may be less than was stated. So the claims go back as far as the state knows that nothing else happened.
+func (o *oldState) upgrade() *state {
+	b := o.state
 	b.Stated, b.LastID = cmp.Or(b.Stated, b.Complete), claimID(b.Known)
 	for address := range b.addresses {
 		o.upgradeAddress(address)
@@ -129,7 +129,7 @@ func (o *oldBook) upgrade() *book {
 	return b
 }
 
-func (o *oldBook) upgradeAddress(address netip.Prefix) {
+func (o *oldState) upgradeAddress(address netip.Prefix) {
 	var lastAcquired hop.Time
 	for i, t := range o.addresses[address] {
 		events := o.events[address][i]
@@ -150,13 +150,13 @@ func (o *oldBook) upgradeAddress(address netip.Prefix) {
 	o.revise(address, max(o.Floor, cmp.Or(lastAcquired, o.Stated)))
 }
 
-// becomesFront reports whether t differs from what h is now only by the role that nodes and Services lacked up to release 0.4.1.
-func (t *tenancy) becomesFront(h *Holder, owner Owner) bool {
+// becomesVirtualIP reports whether t differs from what h is now only by the role that nodes and Services lacked up to release 0.4.1.
+func (t *tenancy) becomesVirtualIP(h *Holder, owner Owner) bool {
 	return t.lasts() && (h.Machine || h.Front != nil) && t.Role != api.RoleFront && owner == Owner{t.Service, api.RoleFront}
 }
 
-// makeFront has t go on as a front from the last snapshot. Its holder has not changed, so no time is in doubt.
-func (r *round) makeFront(t placed) placed {
+// makeVirtualIP has t go on as a virtual IP from the last snapshot. Its holder has not changed, so no time is in doubt.
+func (r *round) makeVirtualIP(t placed) placed {
 	next := *t.tenancy
 	r.end(t, r.Known, r.Known)
 	next.Role, next.Claims, next.Earliest, next.From = api.RoleFront, nil, max(t.Earliest, t.Latest), max(t.From, t.Latest)
@@ -166,7 +166,7 @@ func (r *round) makeFront(t placed) placed {
 }
 
 // upgradeKept takes the owners that release 0.5.0 repeated in each commit.
-func (b *book) upgradeKept(commit []byte) {
+func (b *state) upgradeKept(commit []byte) {
 	var r struct {
 		Commit struct{ Kept map[string]Owner }
 	}
@@ -188,10 +188,10 @@ func byBackend(claims []routeClaim) (parted []routeClaim) {
 	return parted
 }
 
-// sendOldReleases sends the ends that an earlier release had made. A listing would not end
+// sendOldReleases sends the ends that an earlier release had made. A resync would not end
 // those leases and routes if the map has them with no source, as the first releases stored them.
 func (s *source) sendOldReleases(ctx context.Context) error {
-	b := s.book
+	b := s.state
 	for events := range slices.Chunk(b.Releases, keysPerSend) {
 		request := api.LeaseRequest{Source: b.Source, Scope: b.Scope, EventsOnly: true, Events: events}
 		_, err := s.ask(ctx, func(ctx context.Context) (api.LeaseResponse, error) { return s.Client.SendLeases(ctx, request) })
@@ -230,8 +230,8 @@ type progressV1 struct {
 	} `json:"state"`
 }
 
-// loadVersion1 returns the book of releases 0.1.0 and 0.2.0. The first round gives its leases their basis and labels.
-func (s *store) loadVersion1(data []byte) (*book, error) {
+// loadVersion1 returns the state of releases 0.1.0 and 0.2.0. The first round gives its leases their basis and labels.
+func (s *store) loadVersion1(data []byte) (*state, error) {
 	var leases leasesV1
 	if json.Unmarshal(data, &leases) != nil || leases.Source == "" {
 		return nil, damaged(s.path(headerFile))
@@ -243,7 +243,7 @@ func (s *store) loadVersion1(data []byte) (*book, error) {
 	} else if err == nil && json.Unmarshal(data, &progress) != nil {
 		return nil, damaged(s.path(progressFileV1))
 	}
-	o := oldBook{book: newBook(), events: map[netip.Prefix][]oldEvents{}, unacknowledged: leases.State.Pending}
+	o := oldState{state: newState(), events: map[netip.Prefix][]oldEvents{}, unacknowledged: leases.State.Pending}
 	o.Source, o.Known, o.Complete = leases.Source, hop.At(progress.State.Known), hop.At(progress.State.Complete)
 	o.setRoutes(leases.State.Routes)
 	for workload, list := range leases.State.Leases {

@@ -67,7 +67,7 @@ func TestDirectoryOfVersion1OpensWhole(t *testing.T) {
 	at := func(name string, last int) *Holder { return holder(name).at(ip(last), Assigned) }
 	dead := at("dead", 6)
 	dead.Service, dead.Unsure = "fallback", true
-	s.routes = map[Listener]Backend{{"edge", 443}: {"cart", 8080}}
+	s.routes = map[Listener]Backend{{"edge", 443}: {Service: "cart", Port: 8080}}
 	for now := 200.0; now < 204; now++ {
 		s.restart()
 		s.see(now, at("cart", 1).started(0), at("job", 3).started(0).finished(50), at("stale", 4).started(0), at("search", 4).started(40),
@@ -82,7 +82,7 @@ func TestDirectoryOfVersion1OpensWhole(t *testing.T) {
 	if got, err := s.caughtUp().Whois(t.Context(), acquire(0, ip(1), "").Address, second(203)); got.Name != "cart-0" {
 		t.Errorf("the lease has not got its name: %+v, %v", got, err)
 	}
-	b := s.source.book
+	b := s.source.state
 	if kept, removed := b.routes[Listener{"edge", 443}], b.routes[Listener{"edge", 80}]; len(kept) != 2 || !kept[0].Unsure || !kept[1].has(mark(100)) || slices.ContainsFunc(removed, routeClaim.lasts) || b.Source != "kubernetes" {
 		t.Errorf("%s has the routes %+v and %+v", b.Source, kept, removed)
 	}
@@ -134,7 +134,7 @@ func TestDirectoryOfVersion3OpensWhole(t *testing.T) {
 }
 
 // The ledger of release 0.5.0 wrote the directory after snapshots at 50 s, 70 s and 100 s. Dead's node had fallen
-// silent by the second, an orphan with no address kept the name db, and a front led to cart and db.
+// silent by the second, an orphan with no address kept the name db, and a virtual IP led to cart and db.
 func TestDirectoryOfVersion4OpensWhole(t *testing.T) {
 	b := newBench(t)
 	b.copyDir("testdata/version4")
@@ -157,8 +157,8 @@ func TestDirectoryOfVersion5OpensWhole(t *testing.T) {
 	b := newBench(t)
 	b.copyDir("testdata/version5")
 	b.restart()
-	if book := b.source.book; book.Dropped != (Span{mark(0), mark(70)}) || book.Cursor["pods"] != "7" || book.Reserved["batch"] != mark(100) {
-		t.Errorf("the summary is %+v", book.summary)
+	if state := b.source.state; state.Dropped != (Span{mark(0), mark(70)}) || state.Cursor["pods"] != "7" || state.Reserved["batch"] != mark(100) {
+		t.Errorf("the summary is %+v", state.summary)
 	}
 	_, dead := onNode(holder("dead").started(0), false)
 	cart, orphan := holder("cart").at(ip(1), Assigned).started(0), holder("orphan").at(ip(3), Assigned).started(100)
@@ -180,7 +180,7 @@ func TestDirectoryOfVersion5OpensWhole(t *testing.T) {
 		}
 	}
 	b.restart()
-	if tags := b.source.book.addresses[cart.Addresses[0].Range][0].Tags; tags != cart.Tags {
+	if tags := b.source.state.addresses[cart.Addresses[0].Range][0].Tags; tags != cart.Tags {
 		t.Errorf("cart has the tags %+v", tags.Value())
 	}
 }
@@ -208,10 +208,10 @@ func TestSettledLeaseGainsItsTagsAndIsNotLate(t *testing.T) {
 	}
 }
 
-// Up to release 0.4.1 no node or Service was a front.
+// Up to release 0.4.1 no node or Service was a virtual IP.
 func TestStopInWhichHoldersBecameFrontsIsStillTheirs(t *testing.T) {
 	b, node, service := newBench(t), holder("n1"), holder("db.svc").at(ip(5), Heard)
-	node.Machine, service.Front = true, &Front{Version: 1}
+	node.Machine, service.Front = true, &VirtualIP{Version: 1}
 	b.seeEach(10, 20, node, service)
 	b.restart()
 	node.Role, service.Role = api.RoleFront, api.RoleFront
@@ -228,7 +228,7 @@ func TestOnlyDirectoriesBeforeVersion5HaveAPartOfACursor(t *testing.T) {
 	for fixture, want := range map[string]bool{"version1": true, "version3": true, "version4": true, "version5": false} {
 		b := newBench(t)
 		b.copyDir("testdata/" + fixture)
-		if b.restart(); b.source.book.partCursor != want {
+		if b.restart(); b.source.state.partCursor != want {
 			t.Errorf("%s: partCursor is not %v", fixture, want)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"hash/crc32"
 	"io"
 	"os"
 	"syscall"
@@ -31,6 +32,15 @@ type cursor struct {
 	Skipping bool `json:"skipping,omitempty"`
 	// Finished says that the file has been rotated and read to its end, and has then been quiet.
 	Finished bool `json:"finished,omitempty"`
+	// Overwritten is the file's size when its start was last written over, until it has grown. Lines go where no cursor can follow meanwhile.
+	Overwritten int64 `json:"overwritten,omitempty"`
+	// Size is what the file had when it last grew, and Tail its last line then. A file that still has that line there has not been truncated.
+	Size int64  `json:"size,omitempty"`
+	Tail []byte `json:"tail,omitempty"`
+	// Modified is the file's time until it is seen to grow. Only that shows that its writer is at its end.
+	Modified int64 `json:"modified,omitempty"`
+	// Sum is the CRC of its text at that time, or 0. It tells a file that was touched from one that was written to.
+	Sum uint32 `json:"sum,omitempty"`
 	accesslog.Memory
 }
 
@@ -42,9 +52,7 @@ type file struct {
 	live   bool
 	device uint64
 	handle *os.File
-	// size is what the file had when it last grew, at grew.
-	size int64
-	grew time.Time
+	grew   time.Time
 	// unread says that the file may have whole lines past the cursor.
 	unread bool
 	// sought says that one scan has looked for the file in vain.
@@ -65,7 +73,9 @@ func openFile(path string) (*file, error) {
 	if err == nil {
 		id := identify(info)
 		f.device, f.Inode = id.device, id.inode
-		_, err = f.refresh()
+		if _, err = f.refresh(); f.Size == info.Size() {
+			f.Modified = info.ModTime().UnixNano()
+		}
 	}
 	if err != nil {
 		f.close()
@@ -100,8 +110,14 @@ func (f *file) refresh() (intact bool, err error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return false, err
 	}
-	if info.Size() < f.size || !bytes.HasPrefix(head[:n], f.Head) {
+	if info.Size() < f.Size {
 		return false, nil
+	}
+	if !bytes.HasPrefix(head[:n], f.Head) {
+		if !f.hasTailOf(f) {
+			return false, nil
+		}
+		f.Head, f.Overwritten = nil, info.Size() // The rest is the old text, which must not be read again.
 	}
 	if n < headBytes {
 		n = bytes.LastIndexByte(head[:n], '\n') + 1 // Part of a line may be the start of any file.
@@ -109,10 +125,60 @@ func (f *file) refresh() (intact bool, err error) {
 	if n > len(f.Head) {
 		f.Head = bytes.Clone(head[:n])
 	}
-	if info.Size() > f.size {
-		f.size, f.grew, f.Finished, f.unread = info.Size(), time.Now(), false, true
+	if info.Size() == f.Size && f.live && f.Modified != 0 {
+		f.checkUnchanged(info.ModTime().UnixNano())
+	}
+	if info.Size() > f.Size {
+		f.Modified, f.Sum = 0, 0
+		f.Size, f.grew, f.Finished, f.unread = info.Size(), time.Now(), false, true
+		f.Tail = f.lineBefore(f.Size)
 	}
 	return true, nil
+}
+
+// checkUnchanged sets Overwritten if a file that has not grown has a new time, unless it is seen to have its old text.
+func (f *file) checkUnchanged(modified int64) {
+	switch {
+	case modified == f.Modified:
+		if f.Sum == 0 && f.Overwritten == 0 {
+			f.Sum = f.sumAt(modified)
+		}
+	case f.Sum != 0 && f.Sum == f.sumAt(modified):
+		f.Modified = modified
+	default:
+		f.Overwritten, f.Sum = f.Size, 0
+	}
+}
+
+// sumAt returns the text's CRC, or 0 if it is too long to read or no longer has that time.
+func (f *file) sumAt(modified int64) uint32 {
+	if f.Size > recallBytes {
+		return 0
+	}
+	sum := crc32.NewIEEE()
+	if _, err := io.Copy(sum, io.NewSectionReader(f.handle, 0, f.Size)); err != nil {
+		return 0
+	}
+	if info, err := f.handle.Stat(); err != nil || info.ModTime().UnixNano() != modified {
+		return 0
+	}
+	return sum.Sum32()
+}
+
+// lineBefore returns up to headBytes of the last whole line before an offset, with what follows it. It returns none if they can't be read.
+func (f *file) lineBefore(end int64) []byte {
+	text := make([]byte, min(end, headBytes))
+	if _, err := f.handle.ReadAt(text, end-int64(len(text))); err != nil {
+		return nil
+	}
+	return text[bytes.LastIndexByte(text[:max(0, bytes.LastIndexByte(text, '\n'))], '\n')+1:]
+}
+
+// hasTailOf reports whether f has the line that an earlier look found last, in the same place.
+func (f *file) hasTailOf(earlier *file) bool {
+	text := make([]byte, len(earlier.Tail))
+	_, err := f.handle.ReadAt(text, earlier.Size-int64(len(text)))
+	return err == nil && len(text) > 0 && bytes.Equal(text, earlier.Tail)
 }
 
 func (f *file) isDeleted() bool {
@@ -128,15 +194,18 @@ func (f *file) sharesStart(other *file) bool {
 
 // resume has f go on where an earlier cursor stood in the same text.
 func (f *file) resume(earlier *file) {
-	f.log, f.Offset, f.Skipping, f.Memory = earlier.log, min(earlier.Offset, f.size), earlier.Skipping, earlier.Memory
-	f.Finished = earlier.Finished && f.Offset == f.size
+	f.log, f.Offset, f.Skipping, f.Memory = earlier.log, min(earlier.Offset, f.Size), earlier.Skipping, earlier.Memory
+	f.Finished, f.Overwritten = earlier.Finished && f.Offset == f.Size, earlier.Overwritten
+	if f.Inode == earlier.Inode && f.Size == earlier.Size && earlier.Modified != 0 {
+		f.Modified, f.Sum = earlier.Modified, earlier.Sum
+	}
 }
 
 // skipAll moves the cursor to the file's end.
 func (f *file) skipAll() {
 	var last [1]byte
-	_, err := f.handle.ReadAt(last[:], f.size-1)
-	f.Offset, f.Skipping = f.size, err == nil && last[0] != '\n'
+	_, err := f.handle.ReadAt(last[:], f.Size-1)
+	f.Offset, f.Skipping = f.Size, err == nil && last[0] != '\n'
 }
 
 // next returns the whole lines that follow the cursor and fit buf, and moves the cursor past them.
@@ -150,7 +219,7 @@ func (f *file) next(buf []byte) (lines []byte, long bool, err error) {
 	if intact, err := f.refresh(); !intact {
 		return nil, false, cmp.Or(err, errTruncated)
 	}
-	lines, f.unread = buf[:bytes.LastIndexByte(buf[:n], '\n')+1], f.Offset+int64(n) < f.size
+	lines, f.unread = buf[:bytes.LastIndexByte(buf[:n], '\n')+1], f.Offset+int64(n) < f.Size
 	if len(lines) == 0 {
 		if n == len(buf) {
 			long, f.Offset, f.Skipping = !f.Skipping, f.Offset+int64(n), true

@@ -32,6 +32,8 @@ const (
 	// A line that is further ahead of the clock, or behind the stated progress, would get its whole batch refused.
 	maxAhead, maxBehind = 30 * time.Second, time.Hour
 	logEvery            = 10 * time.Second
+	// answersFile is written before any batch whose lines added to it, and otherwise each answersEvery.
+	answersFile, answersEvery = "answers", time.Minute
 )
 
 // Config says which logs to follow.
@@ -77,6 +79,9 @@ type follower struct {
 	run     string
 	seq     uint64
 
+	answers      accesslog.Answers
+	answersSaved time.Time
+
 	// These are for the next batch.
 	requests []wire.Request
 	lost     uint64
@@ -113,6 +118,10 @@ func open(cfg Config) (*follower, error) {
 		text: make([]byte, readBytes), complaints: rate.Sometimes{Interval: logEvery},
 	}
 	f.Source = s.Source
+	answers, _, err := spool.ReadFile(filepath.Join(cfg.Dir, answersFile))
+	if f.answers.Load(answers); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		f.Log.Warn("it is unknown when each backend last answered, until it does again", "reason", err)
+	}
 	for path, cursors := range saved.Logs {
 		for _, c := range cursors {
 			f.files = append(f.files, &file{cursor: c, log: path})
@@ -150,6 +159,9 @@ func (f *follower) follow(ctx context.Context) error {
 func (f *follower) step(stopping bool) (more bool, err error) {
 	began := time.Now()
 	if f.scan(); f.seq == 0 {
+		if f.watched.IsZero() && !f.FromStart {
+			f.recall()
+		}
 		f.sample()
 	}
 	// While the spool is full the logs keep the lines, and scanning keeps rotated files open.
@@ -185,6 +197,12 @@ func (f *follower) commit(header wire.Header) error {
 		header.Seq = 0
 		f.spool.Beat(f.encoder.AppendLog(nil, header, nil))
 		return nil
+	}
+	if f.answers.Grown || time.Since(f.answersSaved) > answersEvery {
+		if _, err := spool.WriteFile(filepath.Join(f.Dir, answersFile), f.answers.Append(nil)); err != nil {
+			return fmt.Errorf("keep the backends' answers: %w", err)
+		}
+		f.answers.Grown, f.answersSaved = false, time.Now()
 	}
 	header.Seq, header.Lost = f.seq+1, f.lost
 	f.batch = f.encoder.AppendLog(f.batch[:0], header, f.requests)
@@ -238,6 +256,12 @@ func (f *follower) scan() {
 	}
 	for _, file := range f.files {
 		paths[file.log] = true
+		if file.Overwritten > 0 {
+			f.goBlind(fmt.Errorf("%s is being written over from its start; have its writer append, as by a pipe to cat", file.log))
+			if file.Size > file.Overwritten || !file.live {
+				file.Overwritten = 0
+			}
+		}
 	}
 	for path, l := range f.logs {
 		if !paths[path] {
@@ -252,7 +276,7 @@ func (f *follower) scan() {
 
 func (f *follower) addLog(path string) {
 	if f.logs[path] == nil {
-		f.logs[path] = &log{Parser: accesslog.Parser{Format: f.Format, Middlebox: f.Middlebox, Local: f.Local}}
+		f.logs[path] = &log{Parser: accesslog.Parser{Format: f.Format, Middlebox: f.Middlebox, Local: f.Local, Answers: &f.answers}}
 	}
 }
 
@@ -275,7 +299,7 @@ func (f *follower) read() (more bool) {
 	files := slices.Clone(f.files)
 	ends := make(map[*file]int64, len(files)) // A file that is written without pause is read as far as the scan saw it.
 	for _, file := range files {
-		ends[file] = file.size
+		ends[file] = file.Size
 	}
 	for turn := int(f.seq); ; turn++ {
 		files = slices.DeleteFunc(files, func(file *file) bool { return file.handle == nil || !file.unread || file.Offset >= ends[file] })
@@ -299,7 +323,7 @@ func (f *follower) read() (more bool) {
 
 // parse adds the requests of some lines to the batch.
 func (f *follower) parse(file *file, lines string) {
-	l := f.logs[file.log]
+	l, first := f.logs[file.log], len(f.requests)
 	earliest, latest := f.watched.Add(-maxBehind), time.Now().Add(maxAhead).UnixNano()
 	l.Memory, l.Check = file.Memory, func(r wire.Request) error {
 		if r.Time > latest || !f.watched.IsZero() && !f.FromStart && r.Time < earliest.UnixNano() {
@@ -307,13 +331,21 @@ func (f *follower) parse(file *file, lines string) {
 		}
 		return nil
 	}
+	amend := func() {
+		if err := l.Amend(f.requests[first:]); err != nil {
+			f.lose(fmt.Errorf("%s: %w", file.handle.Name(), err))
+		}
+	}
 	for line := range strings.Lines(lines) {
 		r, ok, err := l.Parse(line)
 		if l.judge(file, line, ok, err); ok {
-			f.requests = append(f.requests, r)
+			if f.requests = append(f.requests, r); len(f.requests)%accesslog.LateBy == 0 {
+				amend()
+			}
 		} else if err != nil {
 			f.lose(fmt.Errorf("%s: %w", file.handle.Name(), err))
 		}
 	}
+	amend()
 	file.Memory = l.Memory
 }

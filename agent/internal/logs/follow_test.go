@@ -3,7 +3,9 @@ package logs
 import (
 	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
@@ -441,4 +443,186 @@ func BenchmarkFollow(b *testing.B) {
 	b.ResetTimer()
 	s.step()
 	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "lines/s")
+}
+
+func TestABackendsLastAnswerOutlastsACrashAndARotation(t *testing.T) {
+	s := newScene(t)
+	s.step()
+	s.write(1)
+	s.step()
+	s.crash()
+	s.rename()
+	s.reopen()
+	s.append(fmt.Sprintf("leasemap=\"%d.000 0 10.0.0.7 10.0.0.2 80 502 checkout 10.0.0.9:8080\"\n", time.Now().Unix()+20))
+	s.step()
+	batches, err := s.f.spool.Waiting()
+	rig.Check(t, err)
+	batch, err := wire.Parse(batches[len(batches)-1])
+	if got := batch.AppendRequests(nil); err != nil || len(got) != 1 || got[0].SilentSeconds < 20 {
+		t.Errorf("got %+v, %v", got, err)
+	}
+}
+
+func TestAnAnswerFromBeforeTheFirstStartIsKnownFromAnyGeneration(t *testing.T) {
+	for _, rotates := range []bool{false, true} {
+		s, now := newScene(t), time.Now().Unix()
+		line := func(ago int64, status int) string {
+			return fmt.Sprintf("leasemap=\"%d.000 0 10.0.0.7 10.0.0.2 80 %d checkout 10.0.0.9:8080\"\n", now-ago, status)
+		}
+		s.append(line(900, 200))
+		rig.Check(t, os.Chtimes(s.path, time.Time{}, time.Unix(now-900, 0)))
+		s.rename()
+		s.reopen()
+		if s.append(line(600, 200)); rotates {
+			s.rename()
+			s.reopen()
+		}
+		s.append(strings.Repeat(line(300, 502), 20_000))
+		s.step()
+		s.append(line(0, 502))
+		s.step()
+		batches, err := s.f.spool.Waiting()
+		rig.Check(t, err)
+		batch, err := wire.Parse(batches[len(batches)-1])
+		if got := batch.AppendRequests(nil); err != nil || len(got) != 1 || got[0].SilentSeconds != 601 {
+			t.Errorf("got %+v, %v", got, err)
+		}
+	}
+}
+
+// HAProxy clears O_APPEND on its standard output, so a second one writes from the file's start.
+func TestLogThatIsWrittenOverCountsNoLineTwiceAndIsBlindUntilItGrows(t *testing.T) {
+	s := newScene(t)
+	s.step()
+	s.write(100)
+	s.want(100, false)
+	_ = s.out.Close()
+	var err error
+	s.out, err = os.OpenFile(s.path, os.O_WRONLY, 0)
+	rig.Check(t, err)
+	for i := range 30 {
+		if s.write(3); i == 20 {
+			s.crash()
+		}
+		if s.want(100, false); s.f.blind == "" {
+			t.Fatalf("%d lines are missed with no notice", s.written-100)
+		}
+	}
+	s.write(20)
+	s.step()
+	s.write(1)
+	s.step()
+	if counts, _ := s.spooled(); s.f.blind != "" || counts[s.written] != 1 {
+		t.Fatalf("a line past the old end counts %d times, with the notice %q", counts[s.written], s.f.blind)
+	}
+}
+
+// The second writer begins at any time, and the reader stops at any time.
+func TestLogThatIsWrittenOverWhileItIsNotFollowedCountsNoLineTwiceAndMissesNoneInSilence(t *testing.T) {
+	for seed := range uint64(40) {
+		s, random := newScene(t), rand.New(rand.NewPCG(seed, 2))
+		s.step()
+		s.write(30)
+		if s.step(); seed%4 > 0 {
+			s.crash()
+		}
+		s.write(random.IntN(20))
+		_ = s.out.Close()
+		var err error
+		s.out, err = os.OpenFile(s.path, os.O_WRONLY, 0)
+		rig.Check(t, err)
+		for i, told := 1, uint64(0); i < 5; i++ {
+			s.write(1 + random.IntN(12))
+			rig.Check(t, os.Chtimes(s.path, time.Time{}, time.Now().Add(time.Duration(i)*time.Second))) // Two writes may fall in one tick.
+			s.step()
+			blind := s.f.blind != ""
+			counts, lost := s.spooled()
+			s.want(len(counts), lost > 0)
+			if counts[s.written] == 0 && !blind && lost == told {
+				t.Fatalf("seed %d: line %d is missed with no notice", seed, s.written)
+			}
+			if told = lost; random.IntN(2) == 0 {
+				s.crash()
+			}
+		}
+	}
+}
+
+func TestLogThatIsBeingWrittenOverWhenItIsFirstFollowedIsBlind(t *testing.T) {
+	s := newScene(t)
+	s.write(100)
+	_ = s.out.Close()
+	var err error
+	s.out, err = os.OpenFile(s.path, os.O_WRONLY, 0)
+	rig.Check(t, err)
+	s.write(50)
+	if s.step(); s.f.blind != "" {
+		t.Fatal("an idle log is blind")
+	}
+	s.write(1)
+	rig.Check(t, os.Chtimes(s.path, time.Time{}, time.Now().Add(time.Second)))
+	if s.want(0, false); s.f.blind == "" {
+		t.Error("a line is missed with no notice")
+	}
+}
+
+func TestQuietLogThatIsTouchedIsNotBlind(t *testing.T) {
+	s := newScene(t)
+	s.write(100)
+	s.step()
+	for i := range 4 {
+		if s.step(); i%2 == 1 {
+			s.crash()
+		}
+		rig.Check(t, os.Chtimes(s.path, time.Time{}, time.Now().Add(time.Duration(i+1)*time.Second)))
+		s.step()
+		if s.want(0, false); s.f.blind != "" {
+			t.Fatalf("touch %d gives the notice %q", i, s.f.blind)
+		}
+	}
+}
+
+// A container runtime writes each error up to three lines before or after its request's. The reader looks at any time.
+func TestEachReplyThatBrokeOffIsOneErrorOrIsReported(t *testing.T) {
+	for seed := range uint64(48) {
+		s, random := newScene(t), rand.New(rand.NewPCG(seed, 3))
+		s.cfg.Middlebox = netip.MustParseAddr("10.0.0.2")
+		s.step()
+		now, want := time.Now().In(time.FixedZone("", 19800)), map[string]int{}
+		lines := make([]string, 70)
+		for i := range 60 {
+			client := fmt.Sprint("10.0.1.", random.IntN(40))
+			line := fmt.Sprintf(`%s - - [%s] "GET / HTTP/1.1" 200 9 "-" "curl" 80 0.002 [pool] [] 10.0.0.9:80 9 0.002 200 7c1e`, client, now.Format("02/Jan/2006:15:04:05 -0700"))
+			if seed%2 == 0 {
+				line = fmt.Sprintf(`leasemap="%d.000 0 %s 10.0.0.2 80 200 pool 10.0.0.9:80 | 200 | - - - - *%d"`, now.Unix(), client, i)
+			}
+			if lines[3+i] += "T stdout F " + line + "\n"; random.IntN(5) == 0 {
+				want[client]++
+				lines[i+random.IntN(7)] += fmt.Sprintf("T stderr F %s [error] 8#8: *%d upstream prematurely closed connection while reading upstream, "+
+					`client: %s, server: , request: "GET / HTTP/1.1", upstream: "http://10.0.0.9:80/"`+"\n", now.Format("2006/01/02 15:04:05"), i, client)
+			}
+		}
+		looks := seed%4 < 2
+		for _, line := range lines {
+			if s.append(line); looks && random.IntN(20) == 0 {
+				s.step()
+			}
+		}
+		s.step()
+		batches, err := s.f.spool.Waiting()
+		rig.Check(t, err)
+		got := map[string]int{}
+		for _, data := range batches {
+			batch, err := wire.Parse(data)
+			rig.Check(t, err)
+			for _, r := range batch.AppendRequests(nil) {
+				if wire.IsError(r.Status) {
+					got[r.Src.Netip().String()]++
+				}
+			}
+		}
+		if _, lost := s.spooled(); !maps.Equal(got, want) && lost == 0 || !looks && lost > 0 {
+			t.Errorf("seed %d: the errors are %v, with %d losses; want %v", seed, got, lost, want)
+		}
+	}
 }

@@ -1,10 +1,15 @@
 package logs
 
 import (
+	"bufio"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -41,7 +46,7 @@ func (f *follower) sample() {
 		if !file.live {
 			continue
 		}
-		from := max(0, file.size-int64(len(f.text)))
+		from := max(0, file.Size-int64(len(f.text)))
 		n, _ := file.handle.ReadAt(f.text, from) // Reading the log reports any failure.
 		text := string(f.text[:n])
 		if from > 0 {
@@ -56,6 +61,29 @@ func (f *follower) sample() {
 			file.Pod, file.Gateway = l.Pod, l.Gateway
 		}
 		l.Memory, l.Tally = accesslog.Memory{}, accesslog.Tally{}
+	}
+}
+
+// recallBytes bounds what a first start reads of the logs' past. That takes a few seconds of one core.
+const recallBytes = 256 << 20
+
+// recall learns who has answered before the first start, from the end of each file. The smaller ones leave their share to the others.
+func (f *follower) recall() {
+	files, left := slices.SortedFunc(slices.Values(f.files), func(a, b *file) int { return cmp.Compare(a.Size, b.Size) }), int64(recallBytes)
+	shares := map[*file]int64{}
+	for i, file := range files {
+		shares[file] = min(file.Size, left/int64(len(files)-i))
+		left -= shares[file]
+	}
+	slices.SortFunc(files, func(a, b *file) int {
+		return cmp.Compare(cmp.Or(a.Modified, math.MaxInt64), cmp.Or(b.Modified, math.MaxInt64))
+	})
+	for _, file := range files { // The last answer that is read stands.
+		parser := accesslog.Parser{Format: f.Format, Middlebox: f.Middlebox, Local: f.Local, Answers: &f.answers}
+		lines := bufio.NewReaderSize(io.NewSectionReader(file.handle, file.Size-shares[file], shares[file]), accesslog.MaxLine)
+		for line, err := lines.ReadSlice('\n'); err == nil || errors.Is(err, bufio.ErrBufferFull); line, err = lines.ReadSlice('\n') {
+			_, _, _ = parser.Parse(string(line)) // None of them counts.
+		}
 	}
 }
 

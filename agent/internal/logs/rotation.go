@@ -159,7 +159,14 @@ func (p *pool) resume(found []*file, s scan) []*file {
 		})
 	}
 	takeOver(func(earlier, f *file) bool {
-		return earlier.handle == nil && earlier.Inode == f.Inode && f.size >= earlier.Offset && f.sharesStart(earlier)
+		return earlier.handle == nil && earlier.Inode == f.Inode && f.Size >= earlier.Offset && f.sharesStart(earlier)
+	})
+	takeOver(func(earlier, f *file) bool {
+		writtenOver := earlier.handle == nil && earlier.Inode == f.Inode && f.hasTailOf(earlier)
+		if writtenOver {
+			earlier.Overwritten = f.Size
+		}
+		return writtenOver
 	})
 	// The text is in another file after a truncation, or if an editor has replaced it.
 	takeOver(func(earlier, f *file) bool {
@@ -169,12 +176,12 @@ func (p *pool) resume(found []*file, s scan) []*file {
 		if earlier.handle == nil && !earlier.Finished && (!f.live || f.log != earlier.log) {
 			s.lose(fmt.Errorf("%s was copied and truncated; rotate it by renaming", earlier.log))
 		}
-		return earlier.handle == nil || f.live && f.log == earlier.log && f.size >= earlier.Offset && earlier.isDeleted()
+		return earlier.handle == nil || f.live && f.log == earlier.log && f.Size >= earlier.Offset && earlier.isDeleted()
 	})
 	// A file that had no whole line has only its inode to be known by, and a copy of a live one may have got that since.
 	live := slices.DeleteFunc(slices.Clone(found), func(f *file) bool { return !f.live })
 	takeOver(func(earlier, f *file) bool {
-		return earlier.handle == nil && earlier.Inode == f.Inode && len(earlier.Head) == 0 && f.size >= earlier.Offset &&
+		return earlier.handle == nil && earlier.Inode == f.Inode && len(earlier.Head) == 0 && f.Size >= earlier.Offset &&
 			filepath.Dir(earlier.log) == filepath.Dir(f.log) && !slices.ContainsFunc(p.files, f.sharesStart) &&
 			(f.live || !slices.ContainsFunc(live, f.sharesStart))
 	})
@@ -216,10 +223,10 @@ func (f *file) isOver(s scan) bool {
 		}
 		return true
 	}
-	if f.live || time.Since(f.grew) < s.quiet || f.unread && f.Offset < f.size {
+	if f.live || time.Since(f.grew) < s.quiet || f.unread && f.Offset < f.Size {
 		return false
 	}
-	if !f.Finished && (f.Offset < f.size || len(f.Pieces[0])+len(f.Pieces[1]) > 0) {
+	if !f.Finished && (f.Offset < f.Size || len(f.Pieces[0])+len(f.Pieces[1]) > 0) {
 		s.lose(fmt.Errorf("a rotation of %s cut a line short", f.log))
 	}
 	if f.Finished = true; !f.isDeleted() {

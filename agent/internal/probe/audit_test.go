@@ -87,7 +87,7 @@ func (a *audit) probe() probed.Probe {
 
 func wantNotice(t *testing.T, name string, got notice, at time.Time, words string) {
 	t.Helper()
-	if want := (period{at.UnixNano(), at.UnixNano()}); words == "" && got != (notice{}) || words != "" && (got.calls != want || !strings.Contains(got.reason, words)) {
+	if want := (interval{at.UnixNano(), at.UnixNano()}); words == "" && got != (notice{}) || words != "" && (got.calls != want || !strings.Contains(got.reason, words)) {
 		t.Errorf("%s: got %+v, want %q for %v", name, got, words, want)
 	}
 }
@@ -166,7 +166,7 @@ func TestOnlyTheCallsBeforeAProbeBeganAreMarked(t *testing.T) {
 	a.assumeAt(hasProbe, "10.0.0.7", first)
 	a.assumeAt(hasProbe, "10.0.0.7", last)
 	got := a.after(fakeCluster{probes: []probed.Probe{late}, age: 2 * time.Second})
-	if got.calls != (period{first.UnixNano(), int64(late.Since)}) || a.blindness() != "" {
+	if got.calls != (interval{first.UnixNano(), int64(late.Since)}) || a.blindness() != "" {
 		t.Errorf("got %+v, and of the present it says %q", got, a.blindness())
 	}
 	late.Stopped, late.Reached = true, hop.At(ago(2))
@@ -333,7 +333,7 @@ func TestAuditMarksTheWindowsOfDoubledCalls(t *testing.T) {
 	a.assumeAt(hasNoProbe, "198.51.100.1", ago(70))
 	// The first answer is from before their probe had stated them.
 	got := a.after(fakeCluster{age: 70 * time.Second}, clusterOf(watched("203.0.113.0/24", 600, 0)))
-	if got.calls != (period{first.UnixNano(), last.UnixNano()}) || !strings.Contains(got.reason, "203.0.113.7 count twice") || len(a.changed) == 0 {
+	if got.calls != (interval{first.UnixNano(), last.UnixNano()}) || !strings.Contains(got.reason, "203.0.113.7 count twice") || len(a.changed) == 0 {
 		t.Errorf("got %+v", got)
 	}
 }

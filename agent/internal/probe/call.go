@@ -130,7 +130,8 @@ type findings struct {
 	// carried says that a call has got through this machine, so conntrack has an entry if it is on.
 	carried bool
 	// doubt says why some calls may be missing or count twice.
-	doubt hidden
+	doubt  hidden
+	stalls stalls
 }
 
 // sawAllSince reports whether the kernel has dropped no packet since one whose after was this. Its own time

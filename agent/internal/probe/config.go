@@ -51,6 +51,7 @@ type Config struct {
 // A Sink takes what a probe sees, as a client.Probe does.
 type Sink interface {
 	Add(ctx context.Context, flows ...api.Flow) error
+	AddRequests(ctx context.Context, stalls ...api.Request) error
 	Advance(time.Time)
 	Lost(flows uint64)
 	SetBlind(reason string) error

@@ -49,7 +49,7 @@ func (a *audit) declaredRanges() (list []wire.MachineRange) {
 
 // judgeDeclared takes the ranges of an answer that shows the time known. Calls that were counted before
 // this probe heard of another's range get a notice, and so do those that were left to a router which no longer has its range.
-func (a *audit) judgeDeclared(counted, left periods, granted []api.DeclaredRange, known int64) {
+func (a *audit) judgeDeclared(counted, left intervals, granted []api.DeclaredRange, known int64) {
 	for _, own := range a.Fleet.CountsFor {
 		refuses := func(d api.DeclaredRange) bool { return !d.Own && d.Range.Overlaps(own) }
 		if before := a.declared.granted.Load(); slices.ContainsFunc(granted, refuses) && (before == nil || !slices.ContainsFunc(*before, refuses)) {

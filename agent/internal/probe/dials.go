@@ -19,6 +19,8 @@ type OwnDials struct {
 	mu     sync.Mutex
 	dials  map[ownDial]time.Time
 	pruned time.Time
+	// nodes has every socket that was dialled.
+	nodes memory[netip.AddrPort]
 }
 
 type ownDial struct {
@@ -38,6 +40,7 @@ func (o *OwnDials) add(d ownDial) {
 		o.pruned = now
 	}
 	o.dials[d] = now
+	o.nodes.add(d.to)
 }
 
 // failed reports whether c is one of them, and failed.
@@ -49,4 +52,14 @@ func (o *OwnDials) failed(c *call) bool {
 	defer o.mu.Unlock()
 	at, found := o.dials[ownDial{c.opener.Port(), c.dialled}]
 	return found && c.time().Sub(at).Abs() < dialWithin
+}
+
+// reachesCluster reports whether a call is from this machine to one of the cluster's nodes.
+func (o *OwnDials) reachesCluster(c *call) bool {
+	if o == nil || c.link != 0 {
+		return false
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return o.nodes.has(c.dialled)
 }

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"net"
+	"net/netip"
 	"strings"
 	"syscall"
 	"testing"
@@ -99,4 +100,38 @@ func TestConnectionThatTheFirewallHasCutNoLongerCounts(t *testing.T) {
 	if rules := router.Nft("list table ip firewall"); strings.Contains(rules, "packets 0 ") {
 		t.Error("the callee sent nothing")
 	}
+}
+
+func TestConnectionWhoseDataGoesUnansweredIsAStallSinceBeforeItsCalleeWent(t *testing.T) {
+	t.Parallel()
+	router := rig.NewRouter(t)
+	caller, callee := router.Guest("10.0.0.7"), router.Guest("10.0.0.9")
+	callee.Serve("10.0.0.9:8080")
+	cfg := configFor(router, DefaultBuffer)
+	cfg.OwnDials = new(OwnDials)
+	cfg.OwnDials.add(ownDial{1, netip.MustParseAddrPort("10.0.0.9:8080")}) // The machine's own connection is to the cluster.
+	p, err := Open(cfg)
+	rig.Check(t, err)
+	s, opened := run(t, p), time.Now()
+	conns := []net.Conn{dial(t, router), dial(t, caller)}
+	for _, conn := range conns {
+		rig.Echo(t, conn)
+	}
+	callee.Nft(dropAll)
+	went := time.Now()
+	for _, conn := range conns {
+		_, err := conn.Write([]byte{1})
+		rig.Check(t, err)
+	}
+	rig.Eventually(t, func() error {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		for _, r := range s.stalls {
+			spoke := r.Time.Add(-time.Duration(r.Seconds * 1e9))
+			if !r.Stalled || r.Src.Addr().String() != "10.0.0.7" || r.Backend.String() != "10.0.0.9:8080" || spoke.After(went) || spoke.Before(opened.Add(-time.Minute)) {
+				t.Errorf("the callee went at %v, and the stall is %+v", went, r)
+			}
+		}
+		return rig.Unless(len(s.stalls) > 1, "there are %d stalls", len(s.stalls))
+	})
 }

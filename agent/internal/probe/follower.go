@@ -71,7 +71,7 @@ type follower struct {
 	renewed time.Time
 	// heard is when the audit last had an answer. Other probes may have forgotten the calls in unheard, when it had none.
 	heard   time.Time
-	unheard period
+	unheard interval
 	hidden  hidden
 }
 
@@ -84,7 +84,7 @@ type followedCall struct {
 type port struct {
 	// called is its last call's time, and unchecked has the calls for which sockets had no room.
 	called    int64
-	unchecked period
+	unchecked interval
 	// published stays set, since a port is no longer forwarded while its service has no pods.
 	known, published bool
 	// stale says that the cluster has not been asked about it since the fleet's published ports last changed.
@@ -106,7 +106,7 @@ func (k socketKey) socket() netip.AddrPort { return netip.AddrPortFrom(k.addr(),
 type callee struct {
 	// called is its last call's time, and unchecked has the calls that were reported as dialled.
 	called    int64
-	unchecked period
+	unchecked interval
 	// waits says that a call to it is held, and direct that one got through and was not forwarded.
 	waits, direct, forwarded bool
 	// likely says that it is probably a machine's. Those are few, and last, where pods come and go.
@@ -139,7 +139,7 @@ func (f *follower) hold(c *call, likely bool) bool {
 	switch {
 	case found || len(f.sockets) < maxSockets:
 	case !waits:
-		p.unchecked = p.unchecked.with(period{c.nanos, c.nanos})
+		p.unchecked = p.unchecked.with(interval{c.nanos, c.nanos})
 		return false
 	case len(f.sockets) >= maxSockets+maxHeld:
 		f.abandon(c, tooManyHeld)
@@ -150,14 +150,14 @@ func (f *follower) hold(c *call, likely bool) bool {
 	}
 	switch {
 	case !waits:
-		s.unchecked = s.unchecked.with(period{c.nanos, c.nanos})
+		s.unchecked = s.unchecked.with(interval{c.nanos, c.nanos})
 	case len(f.held) >= maxHeld:
 		f.abandon(c, tooManyHeld)
 	default:
 		if len(f.held) == 0 {
 			signal(f.woken)
 		}
-		if !c.opens {
+		if !c.opens && c.ports == 0 {
 			c.mark = c.markFrom(c.exit)
 		}
 		s.waits, f.held, f.heldFrom = true, append(f.held, *c), min(c.nanos, cmp.Or(f.heldFrom, c.nanos))
@@ -224,9 +224,9 @@ func (f *follower) hear(digest uint32, every time.Duration, forgetBefore int64) 
 	defer f.mu.Unlock()
 	now := time.Now()
 	if now.Sub(f.heard) > every+tellWithin {
-		f.unheard = f.unheard.with(period{f.heard.Add(-every).UnixNano(), now.UnixNano()})
+		f.unheard = f.unheard.with(interval{f.heard.Add(-every).UnixNano(), now.UnixNano()})
 		for at, s := range f.sockets {
-			s.unheard = !s.direct && s.unchecked != period{}
+			s.unheard = !s.direct && s.unchecked != interval{}
 			f.sockets[at] = s
 		}
 	}
@@ -238,7 +238,7 @@ func (f *follower) hear(digest uint32, every time.Duration, forgetBefore int64) 
 	} else {
 		maps.DeleteFunc(f.ports, func(_ uint16, p *port) bool {
 			if p.unchecked.last < forgetBefore {
-				p.unchecked = period{}
+				p.unchecked = interval{}
 			}
 			return len(f.held) == 0 && p.called < forgetBefore-int64(rememberFor)
 		})
@@ -252,7 +252,7 @@ func (f *follower) hear(digest uint32, every time.Duration, forgetBefore int64) 
 		switch {
 		case p == nil || !s.waits && !s.unheard && s.called < before:
 			delete(f.sockets, at)
-		case crowded && !s.waits && !s.unheard && !s.forwarded && s.unchecked == period{}: // Its next call only waits again.
+		case crowded && !s.waits && !s.unheard && !s.forwarded && s.unchecked == interval{}: // Its next call only waits again.
 			delete(f.sockets, at)
 		case f.needsCheck(p, s):
 			due = true
@@ -282,11 +282,11 @@ func (f *follower) hasStalePort() bool {
 }
 
 func (f *follower) needsCheck(p *port, s callee) bool {
-	return s.unheard || s.unchecked != period{} && (p.published || !p.known || s.forwarded)
+	return s.unheard || s.unchecked != interval{} && (p.published || !p.known || s.forwarded)
 }
 
 // run asks whenever there is cause, until ctx ends. It tells missed of the calls that were reported wrongly.
-func (f *follower) run(ctx context.Context, cluster Cluster, log *slog.Logger, missed func(period, string)) {
+func (f *follower) run(ctx context.Context, cluster Cluster, log *slog.Logger, missed func(interval, string)) {
 	var (
 		again bool
 		err   error
@@ -329,7 +329,7 @@ func (f *follower) pause() time.Duration {
 }
 
 // ask makes one query, and reports whether another must follow.
-func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period, string)) (again bool, _ error) {
+func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(interval, string)) (again bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	began := time.Now()
@@ -361,9 +361,9 @@ func (f *follower) ask(ctx context.Context, cluster Cluster, missed func(period,
 	for _, number := range answer.Published {
 		if p := f.ports[number]; p != nil {
 			again, p.published = again || !p.published, true
-			if p.unchecked != (period{}) {
+			if p.unchecked != (interval{}) {
 				missed(p.unchecked, fmt.Sprintf("it called more sockets than it could check, and port %d is forwarded on some machine", number))
-				p.unchecked = period{}
+				p.unchecked = interval{}
 			}
 		}
 	}
@@ -414,7 +414,7 @@ func (f *follower) query(now time.Time) (q *api.ForwardsQuery, asked []socketKey
 		}
 	}
 	if !unheard {
-		f.unheard = period{}
+		f.unheard = interval{}
 	}
 	q.Since = time.Unix(0, since).Add(-max(f.reach, arriveWithin))
 	for i := range min(len(f.held), api.MaxMarksAsked) {
@@ -427,7 +427,7 @@ func (f *follower) query(now time.Time) (q *api.ForwardsQuery, asked []socketKey
 func (f *follower) portsToAsk() (numbers []uint16) {
 	for _, urgent := range []bool{true, false} {
 		for number, p := range f.ports {
-			if len(numbers) < api.MaxForwardsAsked && urgent == (p.stale || p.published && p.unchecked != period{}) {
+			if len(numbers) < api.MaxForwardsAsked && urgent == (p.stale || p.published && p.unchecked != interval{}) {
 				numbers = append(numbers, number)
 			}
 		}
@@ -436,7 +436,7 @@ func (f *follower) portsToAsk() (numbers []uint16) {
 }
 
 // check judges the calls to a socket that were reported as dialled, by what the cluster knew at a time.
-func (f *follower) check(at socketKey, t *testimony, known time.Time, missed func(period, string)) {
+func (f *follower) check(at socketKey, t *testimony, known time.Time, missed func(interval, string)) {
 	socket := at.socket()
 	s, found := f.sockets[at]
 	if !found {
@@ -465,7 +465,7 @@ func (f *follower) check(at socketKey, t *testimony, known time.Time, missed fun
 		}
 	}
 	if through.After(time.Unix(0, s.unchecked.last)) {
-		s.unchecked = period{}
+		s.unchecked = interval{}
 	} else if through.After(time.Unix(0, s.unchecked.first)) {
 		s.unchecked.first = through.UnixNano()
 	}
@@ -474,9 +474,9 @@ func (f *follower) check(at socketKey, t *testimony, known time.Time, missed fun
 }
 
 // within returns the part of p between two times, if it has any.
-func (p period) within(from, to time.Time) (_ period, some bool) {
-	part := period{max(p.first, from.UnixNano()), min(p.last, to.UnixNano())}
-	return part, p != period{} && part.first <= part.last
+func (p interval) within(from, to time.Time) (_ interval, some bool) {
+	part := interval{max(p.first, from.UnixNano()), min(p.last, to.UnixNano())}
+	return part, p != interval{} && part.first <= part.last
 }
 
 // release concludes the calls whose way is known, and those that have waited too long. The
@@ -512,6 +512,7 @@ func (f *follower) release(heard map[netip.AddrPort]*testimony, asked int, known
 			f.abandon(&c, found.why)
 		case found.way == forwarded && found.backend.IsValid():
 			f.opened.lead(&c, found.backend)
+			c.mark = cmp.Or(found.mark, c.mark)
 			f.released, p.known = append(f.released, followedCall{c, found.backend}), true
 		case found.way == forwarded:
 			f.abandon(&c, "it leads into a network that is not this machine's")
@@ -523,7 +524,7 @@ func (f *follower) release(heard map[netip.AddrPort]*testimony, asked int, known
 				s.direct, p.known = true, true
 			}
 			if unchecked {
-				s.unchecked = s.unchecked.with(period{c.nanos, c.nanos})
+				s.unchecked = s.unchecked.with(interval{c.nanos, c.nanos})
 			}
 			f.opened.lead(&c, c.callee)
 			f.released = append(f.released, followedCall{c, c.callee})

@@ -84,7 +84,7 @@ func (p *scene) state(progress float64) {
 func (p *scene) want(want string) {
 	p.t.Helper()
 	var got []string
-	_, _ = p.ask(p.t.Context(), fakeCluster{probes: append([]probed.Probe{p.probe}, p.others...), err: p.err}, func(calls period, reason string) {
+	_, _ = p.ask(p.t.Context(), fakeCluster{probes: append([]probed.Probe{p.probe}, p.others...), err: p.err}, func(calls interval, reason string) {
 		got = append(got, fmt.Sprintf("notice %.0f", time.Unix(0, calls.first).Sub(p.zero).Seconds()))
 		if err := api.CheckBlind(reason); err != nil {
 			p.t.Error(err)

@@ -171,7 +171,9 @@ func (hs *handshakes) confirm(p *packet) {
 
 // conclude ends an attempt that has had an answer.
 func (hs *handshakes) conclude(a *attempt) {
-	hs.remove(a, &hs.answered)
+	if hs.remove(a, &hs.answered); a.reach == answeredThere && !a.confirmed { // Otherwise its answers take another way.
+		hs.stalls.open(&a.call)
+	}
 	hs.add(a.call, !a.vague && (!a.failed || !a.repeated || hs.sawAllSince(a.after)))
 }
 

@@ -178,8 +178,8 @@ func (j *journey) stop(of fate) {
 	}
 }
 
-// pickFronts returns what the opener dials: the pod, a Service or a published port. It also returns where each machine's NAT leads that.
-func (j *journey) pickFronts(r *rand.Rand, pod netip.AddrPort) (dialled netip.AddrPort, leadsTo map[*stage]netip.AddrPort) {
+// pickVirtualIPs returns what the opener dials: the pod, a Service or a published port. It also returns where each machine's NAT leads that.
+func (j *journey) pickVirtualIPs(r *rand.Rand, pod netip.AddrPort) (dialled netip.AddrPort, leadsTo map[*stage]netip.AddrPort) {
 	dialled, leadsTo = pod, map[*stage]netip.AddrPort{}
 	for i := len(j.way) - 1; j.way[i].out == guestLink; i-- {
 		if r.IntN(3) == 0 {
@@ -194,7 +194,7 @@ func (j *journey) pickFronts(r *rand.Rand, pod netip.AddrPort) (dialled netip.Ad
 
 // play makes the call. Any machine may masquerade it or stop it.
 func (j *journey) play(r *rand.Rand, opener, pod netip.AddrPort) {
-	dialled, leadsTo := j.pickFronts(r, pod)
+	dialled, leadsTo := j.pickVirtualIPs(r, pod)
 	kind, stopsAt, last := r.IntN(5), r.IntN(20), len(j.way)-1
 	j.undirected = kind == 4
 	j.story += fmt.Sprintf("%v dials %v with a call of the kind %d, which stops at stage %d\n", opener, dialled, kind, stopsAt)

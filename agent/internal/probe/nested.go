@@ -23,9 +23,9 @@ type nestedProbes struct {
 	behind  map[netip.Prefix]key
 	lengths []int
 	// counted has the calls of the other guests that this probe has counted.
-	counted periods
+	counted intervals
 	// left has the calls from and to the running ones that no answer has yet vouched for.
-	left periods
+	left intervals
 	// former has the guests whose probes have stopped or gone quiet, with the newest link that the machine had
 	// as they last ran. NewestLink is that at the last answer.
 	former     map[key]uint32
@@ -99,16 +99,16 @@ func (n *nestedProbes) leave(end netip.Addr, nanos int64) (isGuest bool) {
 	defer n.mu.Unlock()
 	guest, isGuest := n.probeOf(end)
 	if isGuest {
-		n.left[guest] = n.left[guest].with(period{nanos, nanos})
+		n.left[guest] = n.left[guest].with(interval{nanos, nanos})
 	}
 	return isGuest
 }
 
 // takeUnwatched follows hear, whose answer shows the time known. It returns the calls that were left to probes which no longer run.
-func (n *nestedProbes) takeUnwatched(known int64) (unwatched periods) {
+func (n *nestedProbes) takeUnwatched(known int64) (unwatched intervals) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	unwatched = periods{}
+	unwatched = intervals{}
 	for guest, calls := range n.left {
 		_, running := n.running[guest]
 		if !running {
@@ -126,12 +126,12 @@ func (n *nestedProbes) count(guest netip.Addr, nanos int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	if calls, found := n.counted[keyOf(guest)]; found || len(n.counted) < maxAudited {
-		n.counted[keyOf(guest)] = calls.with(period{nanos, nanos})
+		n.counted[keyOf(guest)] = calls.with(interval{nanos, nanos})
 	}
 }
 
 // hear takes an answer. It returns the calls that this probe counted while a guest's was watching too.
-func (n *nestedProbes) hear(answer *api.ProbedAnswer, m *machine, now time.Time) (doubled periods) {
+func (n *nestedProbes) hear(answer *api.ProbedAnswer, m *machine, now time.Time) (doubled intervals) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	for guest := range n.running {
@@ -140,7 +140,7 @@ func (n *nestedProbes) hear(answer *api.ProbedAnswer, m *machine, now time.Time)
 		}
 	}
 	n.newestLink = m.newestLink()
-	n.running, n.behind, n.lengths, doubled = map[key]int64{}, map[netip.Prefix]key{}, nil, periods{}
+	n.running, n.behind, n.lengths, doubled = map[key]int64{}, map[netip.Prefix]key{}, nil, intervals{}
 	for _, e := range answer.Machines {
 		if guest := keyOf(e.Address); e.Until.IsZero() {
 			n.running[guest] = e.Since.UnixNano()
@@ -156,7 +156,7 @@ func (n *nestedProbes) hear(answer *api.ProbedAnswer, m *machine, now time.Time)
 		}
 	}
 	cutShort := len(answer.Nested) >= wire.MaxMachineRanges
-	maps.DeleteFunc(n.counted, func(address key, calls period) bool {
+	maps.DeleteFunc(n.counted, func(address key, calls interval) bool {
 		guest, found := n.probeOf(address.addr())
 		if found = found || cutShort; found {
 			doubled[address] = calls.from(n.running[guest])

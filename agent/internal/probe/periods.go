@@ -10,19 +10,19 @@ import (
 	"github.com/leasemap/leasemap/wire"
 )
 
-// A period has the times of a first and a last call, and includes both. The zero period is empty.
-type period struct{ first, last int64 }
+// An interval has the times of a first and a last call, and includes both. The zero period is empty.
+type interval struct{ first, last int64 }
 
-func (p period) with(o period) period {
-	return period{min(cmp.Or(p.first, o.first), cmp.Or(o.first, p.first)), max(p.last, o.last)}
+func (p interval) with(o interval) interval {
+	return interval{min(cmp.Or(p.first, o.first), cmp.Or(o.first, p.first)), max(p.last, o.last)}
 }
 
 // from returns the part of p that is no earlier than a time.
-func (p period) from(nanos int64) period {
+func (p interval) from(nanos int64) interval {
 	if p.last < nanos {
-		return period{}
+		return interval{}
 	}
-	return period{max(p.first, nanos), p.last}
+	return interval{max(p.first, nanos), p.last}
 }
 
 // A key is an address with no pointer in it, for the collector to follow.
@@ -40,10 +40,10 @@ func (k key) addr() netip.Addr {
 	return netip.AddrFrom16(b).Unmap()
 }
 
-// periods has when some addresses had calls.
-type periods map[key]period
+// intervals has when some addresses had calls.
+type intervals map[key]interval
 
-func (ps periods) addresses() (list wire.Addresses) {
+func (ps intervals) addresses() (list wire.Addresses) {
 	for _, k := range slices.SortedFunc(maps.Keys(ps), func(a, b key) int { return cmp.Or(cmp.Compare(a.high, b.high), cmp.Compare(a.low, b.low)) }) {
 		list.Add(k.addr())
 	}

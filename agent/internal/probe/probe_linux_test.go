@@ -40,6 +40,7 @@ type tally struct {
 	progress  time.Time
 	newest    time.Time
 	blind     string
+	stalls    []api.Request
 }
 
 // stall returns once the probe is waiting in Add, and so reads no packets until resume.
@@ -93,6 +94,18 @@ func (s *tally) Add(ctx context.Context, flows ...api.Flow) error {
 			s.witnesses[name] = true
 		}
 	}
+	return nil
+}
+
+func (s *tally) AddRequests(_ context.Context, stalls ...api.Request) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range stalls {
+		if r.Check() != nil || r.Time.Before(s.progress) {
+			s.t.Errorf("%v is invalid, or from before the stated progress %v", r, s.progress)
+		}
+	}
+	s.stalls = append(s.stalls, stalls...)
 	return nil
 }
 

@@ -22,7 +22,7 @@ const (
 	skew = time.Second
 	// arriveWithin is how far apart two machines may date a handshake whose SYN is sent again.
 	arriveWithin = handshakeWait + skew
-	// maxSightings is about what a statement has room for, at 5 bytes each.
+	// maxSightings is about what a statement has room for, at 5 bytes each. One whose mark masquerade changes takes 9.
 	maxSightings = 12_000
 	// minSightings is what it keeps even when the cluster is short of room.
 	minSightings = 500
@@ -44,7 +44,7 @@ type publisher struct {
 	mu sync.Mutex
 	// ports has the sockets that have been forwarded, and direct the calls to others.
 	ports  map[listener]*publishedPort
-	direct map[listener]period
+	direct map[listener]interval
 	// The ports have so many forwards and sightings, and a statement may have room sightings.
 	forwards, sightings, room int
 	// The first of unseen is all the time that it has forgotten.
@@ -52,7 +52,7 @@ type publisher struct {
 	// All calls before complete have been noted, and the cluster is told so of through. newest is the time of the last call that a probe waits for.
 	complete, through, newest int64
 	// unstated has the calls that were noted since the last statement, and stating those in one that is under way.
-	unstated, stating period
+	unstated, stating interval
 	// lagging says that progress waits for the audit. A caller's first direct call to a socket then gets a statement, as its probe waits to hear.
 	lagging bool
 	callers memory[ends]
@@ -66,7 +66,7 @@ type listener struct {
 type publishedPort struct {
 	backends map[netip.AddrPort]*backend
 	// untold has its calls until the cluster has heard of it. telling says that a statement has had it.
-	untold        period
+	untold        interval
 	telling, told bool
 }
 
@@ -74,14 +74,14 @@ type publishedPort struct {
 type backend struct {
 	sightings []wire.Sighting
 	// unmarked has those whose marks found no room.
-	unmarked period
+	unmarked interval
 	// failed is the time of the last call that failed. Only its mark shows that such a call got here.
 	failed int64
 }
 
 func newPublisher(cfg Config, since time.Time) *publisher {
 	return &publisher{
-		scope: cfg.Scope, sweep: cfg.Sweep, write: maybe.WriteFile, ports: map[listener]*publishedPort{}, direct: map[listener]period{},
+		scope: cfg.Scope, sweep: cfg.Sweep, write: maybe.WriteFile, ports: map[listener]*publishedPort{}, direct: map[listener]interval{},
 		room: maxSightings, unseen: []wire.Unseen{{Until: since.UnixNano()}},
 	}
 }
@@ -90,7 +90,7 @@ func newPublisher(cfg Config, since time.Time) *publisher {
 func (p *publisher) note(c *call) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	at, when := listener{c.dialled, c.protocol}, period{c.nanos, c.nanos}
+	at, when := listener{c.dialled, c.protocol}, interval{c.nanos, c.nanos}
 	if p.ports[at] == nil && c.callee == c.dialled {
 		if earlier, found := p.direct[at]; found || len(p.direct) < maxDirect {
 			p.direct[at] = earlier.with(when)
@@ -105,7 +105,7 @@ func (p *publisher) note(c *call) {
 	if len(b.sightings) == 0 {
 		p.forwards++
 	}
-	b.sightings, p.sightings = append(b.sightings, wire.Sighting{Mark: c.markFrom(c.opener), Time: c.nanos}), p.sightings+1
+	b.sightings, p.sightings = append(b.sightings, wire.Sighting{Mark: c.markFrom(c.opener), Onward: c.onwardMark(), Time: c.nanos}), p.sightings+1
 	if c.failed {
 		b.failed = max(b.failed, c.nanos)
 	}
@@ -148,12 +148,13 @@ func (p *publisher) list() (all []wire.Forward) {
 		for _, socket := range slices.SortedFunc(maps.Keys(backends), netip.AddrPort.Compare) {
 			b := backends[socket]
 			w := wire.Forward{Socket: at.socket, Protocol: at.protocol, Backend: socket, Local: p.scope.NetworkOf(api.Range(socket.Addr())) != ""}
-			if w.First, w.Last = b.unmarked.first, b.unmarked.last; b.unmarked != (period{}) {
+			if w.First, w.Last = b.unmarked.first, b.unmarked.last; b.unmarked != (interval{}) {
 				all = append(all, w)
 			}
 			if n := len(b.sightings); n > 0 {
 				slices.SortStableFunc(b.sightings, func(a, b wire.Sighting) int { return cmp.Compare(a.Time, b.Time) })
-				w.First, w.Last, w.Sightings = b.sightings[0].Time, b.sightings[n-1].Time, wire.PackSightings(b.sightings)
+				w.First, w.Last = b.sightings[0].Time, b.sightings[n-1].Time
+				w.Sightings, w.Onward = wire.PackSightings(b.sightings)
 				all = append(all, w)
 			}
 		}
@@ -211,7 +212,7 @@ func (p *publisher) unmark(count int) {
 	for _, b := range from {
 		b.sightings = slices.DeleteFunc(b.sightings, func(s wire.Sighting) bool {
 			if s.Time <= last {
-				b.unmarked = b.unmarked.with(period{s.Time, s.Time})
+				b.unmarked = b.unmarked.with(interval{s.Time, s.Time})
 			}
 			return s.Time <= last
 		})
@@ -232,9 +233,9 @@ func (p *publisher) forget(before int64) {
 		for socket, b := range port.backends {
 			b.sightings = slices.DeleteFunc(b.sightings, func(s wire.Sighting) bool { return isOld(s.Time) })
 			if isOld(b.unmarked.last) {
-				b.unmarked = period{}
+				b.unmarked = interval{}
 			}
-			if len(b.sightings) == 0 && b.unmarked == (period{}) {
+			if len(b.sightings) == 0 && b.unmarked == (interval{}) {
 				delete(port.backends, socket)
 			}
 		}
@@ -246,7 +247,7 @@ func (p *publisher) forget(before int64) {
 			p.forwards, p.sightings = p.forwards+1, p.sightings+len(b.sightings)
 		}
 	}
-	maps.DeleteFunc(p.direct, func(_ listener, calls period) bool { return calls.last < before })
+	maps.DeleteFunc(p.direct, func(_ listener, calls interval) bool { return calls.last < before })
 	for len(p.unseen) > 1 && (p.unseen[1].Until < before || len(p.unseen) >= wire.MaxUnseen) {
 		p.unseen[1] = wire.Unseen{Until: max(p.unseen[0].Until, p.unseen[1].Until)}
 		p.unseen = p.unseen[1:]
@@ -259,8 +260,8 @@ func (p *publisher) advance(complete time.Time) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.complete = complete.UnixNano()
-	for _, calls := range []period{p.unstated, p.stating} {
-		if calls != (period{}) {
+	for _, calls := range []interval{p.unstated, p.stating} {
+		if calls != (interval{}) {
 			complete = earlier(complete, time.Unix(0, calls.first))
 		}
 	}
@@ -271,7 +272,7 @@ func (p *publisher) advance(complete time.Time) time.Time {
 func (p *publisher) isAwaited() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.unstated != period{} || p.owesThrough()
+	return p.unstated != interval{} || p.owesThrough()
 }
 
 func (p *publisher) owesThrough() bool {
@@ -287,8 +288,8 @@ func (p *publisher) statement(before int64, waiting bool) wire.Forwarding {
 	if waiting || p.owesThrough() {
 		p.through = p.complete
 	}
-	if p.unstated != (period{}) {
-		p.stating, p.unstated = p.stating.with(p.unstated), period{}
+	if p.unstated != (interval{}) {
+		p.stating, p.unstated = p.stating.with(p.unstated), interval{}
 	}
 	for _, port := range p.ports {
 		port.telling = true
@@ -298,18 +299,18 @@ func (p *publisher) statement(before int64, waiting bool) wire.Forwarding {
 
 // stored notes that the cluster has the last statement. It returns the calls to ports of which
 // that came too late for their probes to check them.
-func (p *publisher) stored(now time.Time) (late period) {
+func (p *publisher) stored(now time.Time) (late interval) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.stating, p.room = period{}, min(p.room+minSightings, maxSightings)
+	p.stating, p.room = interval{}, min(p.room+minSightings, maxSightings)
 	for _, port := range p.ports {
 		if !port.telling {
 			continue
 		}
-		if port.untold != (period{}) && port.untold.first < now.Add(-tellWithin).UnixNano() {
+		if port.untold != (interval{}) && port.untold.first < now.Add(-tellWithin).UnixNano() {
 			late = late.with(port.untold)
 		}
-		port.untold, port.told = period{}, true
+		port.untold, port.told = interval{}, true
 	}
 	return late
 }
@@ -362,7 +363,7 @@ func (p *publisher) resume(file string) error {
 	for _, w := range saved.Forwards {
 		b := p.backend(listener{w.Socket, w.Protocol}, w.Backend)
 		if b.sightings = slices.AppendSeq(b.sightings, w.Calls()); w.Sightings == "" {
-			b.unmarked = period{w.First, w.Last}
+			b.unmarked = interval{w.First, w.Last}
 		}
 	}
 	p.forget(0)

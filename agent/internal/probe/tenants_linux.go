@@ -30,7 +30,7 @@ func (p *Probe) checkTenants(m *machine) {
 	now := time.Now()
 	for t, shut := range p.tenants {
 		if _, linked := m.bridgeOf[t.link]; !linked && p.hasSuccessor(t, m, now) {
-			p.audit.note(period{shut.UnixNano(), now.UnixNano()}, fmt.Sprintf(sameTenant, t.address))
+			p.audit.note(interval{shut.UnixNano(), now.UnixNano()}, fmt.Sprintf(sameTenant, t.address))
 		}
 		if now.Sub(shut) > p.Sweep {
 			delete(p.tenants, t)

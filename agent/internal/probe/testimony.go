@@ -19,6 +19,14 @@ func (c *call) markFrom(opener netip.AddrPort) uint32 {
 	return crc32.ChecksumIEEE(append(ip[:], byte(opener.Port()>>8), byte(opener.Port())))
 }
 
+// onwardMark returns the mark that a call has as it leaves this machine, if that is another.
+func (c *call) onwardMark() uint32 {
+	if c.opens || !c.exit.IsValid() || c.exit == c.opener {
+		return 0
+	}
+	return c.markFrom(c.exit)
+}
+
 // A testimony is what the machines that may have taken a socket's calls say of them.
 type testimony struct {
 	machines []api.MachineSocket
@@ -30,6 +38,7 @@ type sighting struct {
 	machine int
 	forward *api.PortForward
 	at      time.Time
+	onward  uint32
 }
 
 func (t *testimony) add(m api.MachineSocket) {
@@ -38,7 +47,7 @@ func (t *testimony) add(m api.MachineSocket) {
 	}
 	for i := range m.Forwards {
 		for _, c := range m.Forwards[i].Calls {
-			t.marked[c.Mark] = append(t.marked[c.Mark], sighting{len(t.machines), &m.Forwards[i], c.Time})
+			t.marked[c.Mark] = append(t.marked[c.Mark], sighting{len(t.machines), &m.Forwards[i], c.Time, c.Onward})
 		}
 	}
 	t.machines = append(t.machines, m)
@@ -79,11 +88,11 @@ func (t *testimony) isDirectAtTheRest(c *call) bool {
 	return len(rest.machines) > 0 && len(rest.machines) < len(t.machines) && rest.eliminate(c).way == direct
 }
 
-// A way is what is known of where a call went.
-type way int
+// A callPath is what is known of where a call went.
+type callPath int
 
 const (
-	awaited way = iota
+	awaited callPath = iota
 	// unknown says that it will never be known.
 	unknown
 	// direct says that no machine forwarded the socket then, and stayed that the machine kept this call.
@@ -93,9 +102,11 @@ const (
 )
 
 type finding struct {
-	way     way
+	way     callPath
 	backend netip.AddrPort
 	why     string // If unknown.
+	// mark, unless it is 0, is the one by which the backend's machine knows the call.
+	mark uint32
 }
 
 // or adds a backend that a call may have gone to.
@@ -125,13 +136,18 @@ func (t *testimony) follow(c *call, opened netip.AddrPort) finding {
 		found finding
 		// One sighting of this very packet settles it. Otherwise the next sample must agree with the last.
 		same, all = false, true
+		marks     []uint32
 	)
 	for _, s := range t.marked[c.mark] {
 		m := &t.machines[s.machine]
 		if from, to := seenBetween(c, m); s.forward.Protocol == c.protocol && !s.at.Before(from) && !s.at.After(to) {
 			found, all = found.or(c, s.forward.Backend), all && m.Through.After(to)
+			marks = append(marks, s.onward)
 			same = same || m.Through.After(c.time()) && (c.protocol == protoTCP || s.at.Sub(c.time()).Abs() < skew)
 		}
+	}
+	if marks = slices.Compact(marks); len(marks) == 1 {
+		found.mark = marks[0]
 	}
 	switch {
 	case opened.IsValid() && (found.way == awaited || found.way == unknown) && t.through().After(c.time().Add(skew)):

@@ -213,3 +213,31 @@ func TestOutageGivesNoNoticeForCallsToManyPods(t *testing.T) {
 		t.Errorf("%d sockets are still to be checked", len(q.Sockets))
 	}
 }
+
+// The machine in the middle masquerades a sample as it passes it to a third's port.
+func TestSampleGoesOnUnderTheMarkThatMasqueradeGaveIt(t *testing.T) {
+	const third = "192.168.0.3:8080"
+	for _, protocol := range []uint8{protoUDP, protoTCP} {
+		p := newScene(t, api.Scope{})
+		c := p.sample(50, protocol)
+		middle, last := *c, *c
+		middle.exit = socket("192.168.0.2:50123")
+		p.arrive(middle, 50, third)
+		p.leave(c)
+		p.state(70)
+		_, _ = p.ask(t.Context(), fakeCluster{probes: []probed.Probe{p.probe}}, nil)
+		released, _ := p.take(p.at(100))
+
+		there := newPublisher(Config{Sweep: DefaultSweep}, p.zero)
+		last.opener, last.dialled, last.callee = middle.exit, socket(third), socket(blue)
+		there.note(&last)
+		said := there.statement(0, false)
+		own := wire.NewMachine("", []wire.MachineRange{{Prefix: api.Range(socket(third).Addr()), Own: true}})
+		p.others = []probed.Probe{{Machine: own.WithForwarding(&said), Reached: hop.At(p.at(70))}}
+		for _, onward := range released {
+			onward.callee, onward.ports = onward.backend, 1
+			p.hold(&onward.call, true)
+		}
+		p.want(blue)
+	}
+}

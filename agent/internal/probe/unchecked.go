@@ -11,7 +11,7 @@ const regionUnreached = "the calls of %s may count twice: it is not in --probed,
 
 // keepUnchecked takes the calls whose callers' region the cluster could not ask, and asks about them again in each query. Progress
 // does not wait for that, since no probe waits for another region.
-func (a *audit) keepUnchecked(asked periods, listed []api.ProbedAddress, last bool) {
+func (a *audit) keepUnchecked(asked intervals, listed []api.ProbedAddress, last bool) {
 	var bounds []netip.Addr
 	for _, e := range listed {
 		if e.Since.IsZero() {

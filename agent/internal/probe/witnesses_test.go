@@ -234,7 +234,7 @@ func TestCallIsFollowedThroughAChainOfPublishedPorts(t *testing.T) {
 		}
 		sent := s.appendRecords(nil, &made, s.machine)
 		for range length + 1 {
-			_, _ = s.audit.follower.ask(t.Context(), fakeCluster{probes: machines}, func(period, string) {})
+			_, _ = s.audit.follower.ask(t.Context(), fakeCluster{probes: machines}, func(interval, string) {})
 			var progress time.Time
 			if sent, progress = s.appendReleased(sent, time.Now()); progress.After(at) != slices.ContainsFunc(sent, api.Flow.Counts) {
 				t.Errorf("progress is at %v, after %+v", progress, sent)

@@ -29,7 +29,13 @@ type Cluster struct {
 // StartCluster builds leasemap, and returns a healthy cluster that closes windows soon. Each node gets the flags too.
 func StartCluster(t testing.TB, flags ...string) *Cluster {
 	t.Helper()
-	c := &Cluster{program: Build(t, ".", "leasemap"), Nodes: make([]*Process, 3)}
+	return StartClusterOf(t, Build(t, ".", "leasemap"), flags...)
+}
+
+// StartClusterOf does the same with a program that is already built.
+func StartClusterOf(t testing.TB, program string, flags ...string) *Cluster {
+	t.Helper()
+	c := &Cluster{program: program, Nodes: make([]*Process, 3)}
 	peers := []string{FreeAddress(t), FreeAddress(t), FreeAddress(t)}
 	for i, peer := range peers {
 		c.Addresses = append(c.Addresses, FreeAddress(t))

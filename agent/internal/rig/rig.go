@@ -7,8 +7,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -67,11 +68,21 @@ func Unless(ok bool, format string, args ...any) error {
 	return fmt.Errorf(format, args...)
 }
 
+// root is the repository's directory. It is found from the one in which a test
+// starts, since a build with -trimpath does not know where its source is.
+var root = func() string {
+	dir, _ := os.Getwd()
+	for dir != filepath.Dir(dir) {
+		if _, err := os.Stat(filepath.Join(dir, "cmd", "leasemap")); err == nil {
+			break
+		}
+		dir = filepath.Dir(dir)
+	}
+	return dir
+}()
+
 // Repo returns the path of a file in the repository.
-func Repo(parts ...string) string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "../../..", filepath.Join(parts...))
-}
+func Repo(parts ...string) string { return filepath.Join(root, filepath.Join(parts...)) }
 
 // Run runs a program to its end.
 func Run(t testing.TB, program string, args ...string) {
@@ -81,11 +92,23 @@ func Run(t testing.TB, program string, args ...string) {
 	}
 }
 
-// Build builds the program in cmd/name of a module, and returns its path.
+// built has the paths that each program has had. Those of tests that have ended are gone.
+var built = struct {
+	sync.Mutex
+	paths map[string][]string
+}{paths: map[string][]string{}}
+
+// Build builds the program in cmd/name of a module, and returns its path. Tests
+// that overlap share one file, since writing a copy for each would stall their clusters' disk.
 func Build(t testing.TB, module, name string) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), name)
-	Run(t, "go", "build", "-C", Repo(module), "-buildvcs=false", "-o", path, "./cmd/"+name)
+	built.Lock()
+	defer built.Unlock()
+	if !slices.ContainsFunc(built.paths[name], func(other string) bool { return os.Link(other, path) == nil }) {
+		Run(t, "go", "build", "-C", Repo(module), "-buildvcs=false", "-o", path, "./cmd/"+name)
+	}
+	built.paths[name] = append(built.paths[name], path)
 	return path
 }
 

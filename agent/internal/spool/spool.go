@@ -40,6 +40,8 @@ type Checkpoint struct {
 	Source  string `json:"source"`
 	// Watched is the time before which every record is in a batch, or has been reported as lost.
 	Watched time.Time `json:"watched"`
+	// Newest is the latest record's time in Unix nanoseconds, since a run last ended.
+	Newest int64 `json:"newest,omitempty"`
 }
 
 // A Place is a pointer to a struct that embeds a Checkpoint.
@@ -58,6 +60,8 @@ type Spool struct {
 	// resumed says that the directory had steps as it was opened, and lastRun made the newest.
 	resumed bool
 	lastRun string
+	// newest is as in a checkpoint, and inherited is that of the runs that were killed.
+	newest, inherited int64
 
 	mu sync.Mutex
 	// The steps from first up to next are yet to be acknowledged, and take so many bytes.
@@ -110,6 +114,7 @@ func Open(dir, source, newName string, saved Place) (*Spool, error) {
 		if b, err := wire.Parse(batch); err == nil {
 			s.lastRun = string(b.Run)
 		}
+		s.newest, s.inherited = saved.checkpoint().Newest, saved.checkpoint().Newest
 	}
 	if s.Source = cmp.Or(saved.checkpoint().Source, source, newName); source != "" && source != s.Source {
 		return nil, fmt.Errorf("%s belongs to the source %q, not %q", dir, s.Source, source)
@@ -149,7 +154,17 @@ func (s *Spool) Waiting() (batches [][]byte, _ error) {
 
 // Add returns once a step is on disk. It is called by one goroutine.
 func (s *Spool) Add(at Place, batch []byte) error {
-	at.checkpoint().Version, at.checkpoint().Source = stepVersion, s.Source
+	b, err := wire.Parse(batch)
+	if err != nil {
+		return err
+	}
+	if s.newest = max(s.newest, b.Latest); b.Last {
+		// The cluster awaits a killed run that has got further than the one that ends, since that may have come first.
+		if s.newest = 0; s.inherited >= max(1, b.CompleteBefore, b.Latest+1) {
+			wire.Restamp(batch, s.inherited+1, 0)
+		}
+	}
+	at.checkpoint().Version, at.checkpoint().Source, at.checkpoint().Newest = stepVersion, s.Source, s.newest
 	data, err := json.Marshal(at)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-// Package compat says which builds can work together. docs/upgrading.md has the rules
+// Package compat says which builds can work together. journal/rolling-upgrades.md has the rules
 // that each release must keep.
 package compat
 

@@ -31,6 +31,11 @@ const (
 	Answered
 	// Relayed rows count again each flow from a middlebox whose row of Flow has no port.
 	Relayed
+	// FailedAt rows count again, by IPKey, each failed flow to a workload.
+	FailedAt
+	// ErredAt rows count again, by IPKey, each request to a backend that had an error or took over a second.
+	// In place of a port they have 0 for an error, or else the duration's bucket.
+	ErredAt
 
 	kinds
 )
@@ -46,11 +51,16 @@ func (k Kind) Logged() bool { return k >= Request && k <= Unserved }
 
 // ByPort reports whether rows of the kind count again, by PortKey, flows that rows of Flow have. They are in no
 // answer, are never collapsed, and are not kept by the hour.
-func (k Kind) ByPort() bool { return k >= Failure && k <= Relayed }
+func (k Kind) ByPort() bool { return k >= Failure && k <= ErredAt }
 
-// Shard returns which of n shards has a row of the kind. The rows by port of one pair are together, and so are all requests of one client.
+// ByIP reports whether rows of the kind, which is ByPort, have the callee's IP in place of a caller.
+func (k Kind) ByIP() bool { return k == FailedAt || k == ErredAt }
+
+// Shard returns which of n shards has a row of the kind. The rows by port of one pair are together, as are those by IP of one callee, and all requests of one client.
 func (k Kind) Shard(key Key, n int) int {
 	switch {
+	case k.ByIP():
+		key = IPKey(0, key.Callee(), 0)
 	case k.ByPort():
 		key = key.WithPort(0)
 	case k == Flow && key.Lookup():
@@ -66,10 +76,10 @@ func (k Kind) Shard(key Key, n int) int {
 const ReleasedFor = time.Hour
 
 // NoMiddlebox is the Via of the requests that a sidecar logged, and of those that ended at their middlebox.
-const NoMiddlebox = Party(Front)
+const NoMiddlebox = Party(VirtualIP)
 
 // UpstreamKey names a row of Served or Unserved. Its party is the key's callee.
-func UpstreamKey(p Party, upstream uint32) Key { return Key(p)<<doorBits | Key(upstream) }
+func UpstreamKey(p Party, upstream uint32) Key { return Key(p)<<endpointBits | Key(upstream) }
 
 // Upstream returns that of an UpstreamKey.
 func (k Key) Upstream() uint32 { return uint32(k) }

@@ -47,7 +47,7 @@ func readOldChanges(r *packed.Reader, dst []Row) []Row {
 	if width > partyBits {
 		r.Fail()
 	}
-	var door, last Key
+	var endpoint, last Key
 	first := true
 	for bytes := range slices.Chunk(r.Bytes(4*n), 4) {
 		word := binary.LittleEndian.Uint32(bytes)
@@ -56,8 +56,8 @@ func readOldChanges(r *packed.Reader, dst []Row) []Row {
 			rise = Key(r.Uint()) << partyBits
 			flows = packed.Unzigzag(r.Uint())
 		}
-		door += rise
-		key := door | Key(word>>riseBits&(1<<width-1))
+		endpoint += rise
+		key := endpoint | Key(word>>riseBits&(1<<width-1))
 		if key <= last && !first {
 			r.Fail()
 		}

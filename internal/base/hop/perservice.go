@@ -2,8 +2,8 @@ package hop
 
 import "iter"
 
-// pageServices is how many neighbouring ids a PerService makes room for at once.
-const pageServices = 1024
+// pageServices is how many neighbouring ids a PerService makes room for at once. Most questions use a few dozen ids, far apart.
+const pageServices = 128
 
 // A PerService has a value for each service, which starts as zero. It is nearly as quick as
 // a slice, but takes memory only near the ids that are used: a cluster may have millions of

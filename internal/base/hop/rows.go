@@ -20,8 +20,8 @@ var ErrMalformed = errors.New("malformed hop rows")
 // Roles and ports are nearly always zero, so both are rotated to put those bits at the top.
 const (
 	keyColumns   = 2
-	doorBits     = partyBits + portBits
-	entranceBits = roleBits + portBits // All of a door but its service.
+	endpointBits = partyBits + portBits
+	entranceBits = roleBits + portBits // All of an endpoint but its service.
 )
 
 // rotate moves the low bits of a number of the given width to its top.
@@ -43,7 +43,7 @@ func splitRows(rows []Row, last Key, keys *[keyColumns]packed.Column, counts *Co
 	for i := range keys[0][:len(rows)] {
 		key := rows[i].Key
 		rise := uint64(key>>partyBits - last>>partyBits)
-		keys[0][i] = rotate(rise, entranceBits, doorBits)
+		keys[0][i] = rotate(rise, entranceBits, endpointBits)
 		keys[1][i] = rotate(uint64(key.Caller())-uint64(last.Caller())&ifZero(rise), roleBits, partyBits)
 		counts.Put(i, rows[i].Count)
 		last = key
@@ -75,7 +75,7 @@ func joinRows(rows []Row, last Key, keys *[keyColumns]packed.Column, counts *Cou
 		last = rows[done-1].Key
 	}
 	for i := done; i < len(rows); i++ {
-		rise := rotate(keys[0][i], doorBits-entranceBits, doorBits)
+		rise := rotate(keys[0][i], endpointBits-entranceBits, endpointBits)
 		kept := Key(ifZero(rise)) | ^Key(1<<partyBits-1)
 		key := last&kept + Key(rise<<partyBits+rotate(keys[1][i], partyBits-roleBits, partyBits))
 		if key > last {

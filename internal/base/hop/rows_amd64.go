@@ -15,4 +15,4 @@ func joinVectors(rows []Row, last Key, keys *[keyColumns]packed.Column, counts *
 }
 
 //go:noescape
-func joinAVX2(rows []Row, last Key, doors, callers, flows, failed *packed.Column) (risen int)
+func joinAVX2(rows []Row, last Key, endpoints, callers, flows, failed *packed.Column) (risen int)

@@ -3,19 +3,19 @@
 
 #define UNZIGZAG(from, y) VMOVDQU from, y; VPAND y, Y13, Y5; VPSUBQ Y5, Y15, Y5; VPSRLQ $1, y, y; VPXOR Y5, y, y
 
-// func joinAVX2(rows []Row, last Key, doors, callers, flows, failed *packed.Column) (risen int)
+// func joinAVX2(rows []Row, last Key, endpoints, callers, flows, failed *packed.Column) (risen int)
 TEXT ·joinAVX2(SB), NOSPLIT, $0-72
 	MOVQ         rows_base+0(FP), DI
 	MOVQ         rows_len+8(FP), CX
 	MOVQ         last+24(FP), AX
 	VMOVQ        AX, X10
 	VPBROADCASTQ X10, Y10
-	MOVQ         doors+32(FP), R8
+	MOVQ         endpoints+32(FP), R8
 	MOVQ         callers+40(FP), R9
 	MOVQ         flows+48(FP), R10
 	MOVQ         failed+56(FP), R11
 	VPCMPEQQ     Y11, Y11, Y11
-	VPSRLQ       $const_doorBits, Y11, Y12 // The bits of a caller.
+	VPSRLQ       $const_endpointBits, Y11, Y12 // The bits of a caller.
 	VPSRLQ       $63, Y11, Y13             // One.
 	VPSLLQ       $63, Y11, Y11             // The top bit.
 	VPXOR        Y9, Y9, Y9                // How many keys have risen.
@@ -26,7 +26,7 @@ four:
 	// Each key is the one before it, less the bits in Y1, plus Y0.
 	VMOVDQU  (R8)(BX*8), Y0
 	VPSLLQ   $(const_partyBits+const_entranceBits), Y0, Y1
-	VPSRLQ   $(const_doorBits-const_entranceBits), Y0, Y0
+	VPSRLQ   $(const_endpointBits-const_entranceBits), Y0, Y0
 	VPSLLQ   $const_partyBits, Y0, Y0
 	VPOR     Y1, Y0, Y0
 	VPCMPEQQ Y15, Y0, Y1

@@ -58,8 +58,10 @@ type Delta struct {
 	Shelf Shelf
 	Kind  Kind
 	// Via is the middlebox whose log has the rows, if the Kind is Logged, and otherwise zero.
-	Via  Party
-	Rows []Row // Strictly rising by key, and none has a zero Count.
+	Via Party
+	// Grade is zero unless the Kind is Request.
+	Grade Grade
+	Rows  []Row // Strictly rising by key, and none has a zero Count.
 }
 
 // Append appends the step's encoding to dst.
@@ -85,7 +87,7 @@ func AppendDeltas(dst []byte, deltas []Delta) []byte {
 	dst = packed.Append(slices.Grow(dst, 3*rows), deltasVersion, uint64(len(deltas)))
 	for _, d := range deltas {
 		if dst = packed.Append(dst, uint64(d.Window), uint64(d.Shelf)<<shelfAt|uint64(d.Kind)<<1|packed.Bit(d.Late)); d.Kind.Logged() {
-			dst = packed.Append(dst, uint64(d.Via))
+			dst = packed.Append(dst, uint64(d.Grade)<<partyBits|uint64(d.Via))
 		}
 		dst = AppendRows(dst, d.Rows)
 	}
@@ -154,7 +156,8 @@ func readDelta(r *packed.Reader, rows []Row) Delta {
 		r.Fail()
 	}
 	if d.Kind.Logged() {
-		d.Via = Party(r.Uint())
+		n := r.Uint()
+		d.Via, d.Grade = Party(n%(1<<partyBits)), Grade(n>>partyBits)
 	}
 	d.Rows = ReadRows(r, rows)
 	return d

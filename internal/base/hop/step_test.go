@@ -31,14 +31,14 @@ func TestChangesOfAnySizeAndSpacingSurviveEncoding(t *testing.T) {
 	const serviceShift = partyBits + entranceBits
 	for range 2000 {
 		var rows []Row
-		width, door := random.IntN(partyBits+1), Key(0)
+		width, endpoint := random.IntN(partyBits+1), Key(0)
 		for range 1 + random.IntN(300) {
 			if n := len(rows); n > 0 && random.IntN(2) == 0 && rows[n-1].Key.Caller() < 1<<23 {
 				rows = append(rows, Row{rows[n-1].Key + 1 + Key(anyWidth(20)), Count{Flows: 1}})
 				continue
 			}
-			door += 1<<serviceShift + Key(anyWidth(5))<<serviceShift + Key(anyWidth(1)*anyWidth(17))<<partyBits
-			rows = append(rows, Row{door | Key(anyWidth(width)), Count{int64(anyWidth(40)) - int64(anyWidth(20)), int64(anyWidth(64))}})
+			endpoint += 1<<serviceShift + Key(anyWidth(5))<<serviceShift + Key(anyWidth(1)*anyWidth(17))<<partyBits
+			rows = append(rows, Row{endpoint | Key(anyWidth(width)), Count{int64(anyWidth(40)) - int64(anyWidth(20)), int64(anyWidth(64))}})
 		}
 		var got Step
 		if err := got.Decode((&Step{Deltas: []Delta{{Rows: rows}}}).Append(nil)); err != nil || !slices.Equal(got.Deltas[0].Rows, rows) {

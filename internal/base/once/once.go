@@ -1,8 +1,8 @@
-// Package once makes an operator's order take effect at most once, and only on the state that
-// its sender saw. Copies of an order may reach a log at any time, as from a node that was paused.
+// Package once makes an operator's admin command take effect at most once, and only on the state that
+// its sender saw. Copies of an admin command may reach a log at any time, as from a node that was paused.
 //
-// The sender first has the log make a Ticket, in an entry that changes nothing. Every copy of the
-// order carries that ticket, and the log's Book decides whether the copy is carried out.
+// The sender first has the log make an IdempotencyKey, in an entry that changes nothing. Every copy of the
+// admin command carries that idempotency key, and the log's Record decides whether the copy is carried out.
 package once
 
 import (
@@ -13,26 +13,26 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// maxRecords bounds a Book. An order is refused if more than this many came since its ticket.
+// maxRecords bounds a Record. An admin command is refused if more than this many came since its idempotency key.
 const maxRecords = 128
 
-// A Ticket names one order, and what its sender saw.
-type Ticket struct {
-	// Index is that of the entry that made the ticket.
+// An IdempotencyKey names one admin command, and what its sender saw.
+type IdempotencyKey struct {
+	// Index is that of the entry that made the idempotency key.
 	Index uint64
 	// Expires is by the cluster's clock.
 	Expires hop.Time `cbor:",omitempty"`
-	// Source is set for an order about a source that the log knew.
+	// Source is set for an admin command about a source that the log knew.
 	Source Standing `cbor:",omitzero"`
 	// Refusal, if set, is why the node that took this copy refuses it. The log records that,
 	// so that no other copy is carried out after the sender has been told no.
 	Refusal *api.Error `cbor:",omitempty"`
 }
 
-// A Book has a log's newest orders. It is immutable.
-type Book struct {
+// A Record has a log's newest admin commands. It is immutable.
+type Record struct {
 	Records []record `cbor:",omitempty"`
-	// Forgotten is the index of the newest order that is no longer among them.
+	// Forgotten is the index of the newest admin command that is no longer among them.
 	Forgotten uint64 `cbor:",omitempty"`
 }
 
@@ -43,20 +43,20 @@ type record struct {
 	Refusal       *api.Error
 }
 
-// An Entry is one copy of an order, as its log applies it.
+// An Entry is one copy of an admin command, as its log applies it.
 type Entry struct {
 	// Ticket is nil in the entries of earlier releases, which are always carried out.
-	Ticket *Ticket
+	Ticket *IdempotencyKey
 	Index  uint64
 	// Clock is the log's reading of the cluster's clock, or 0 if it keeps none.
 	Clock hop.Time
-	// Subject says what the order is about, such as "node a".
+	// Subject says what the admin command is about, such as "node a".
 	Subject string
 }
 
-// Once calls carryOut if e is the first copy of its order, and is still in time. It returns
-// the book that follows, and the order's outcome, which is the same for every copy.
-func (b Book) Once(e Entry, carryOut func() *api.Error) (Book, *api.Error) {
+// Once calls carryOut if e is the first copy of its admin command, and is still in time. It returns
+// the record that follows, and the admin command's outcome, which is the same for every copy.
+func (b Record) Once(e Entry, carryOut func() *api.Error) (Record, *api.Error) {
 	t := e.Ticket
 	if t == nil {
 		return b, carryOut()
@@ -86,8 +86,8 @@ func (b Book) Once(e Entry, carryOut func() *api.Error) (Book, *api.Error) {
 	return b, refusal
 }
 
-// Life is how long a ticket lasts.
+// Life is how long an idempotency key lasts.
 const Life = 30 * time.Second
 
-// ErrExpired refuses an order whose ticket has outlasted Life.
+// ErrExpired refuses an admin command whose idempotency key has outlasted Life.
 var ErrExpired = api.Errorf(api.CodeConflict, "the order's ticket is over %v old, so it was not carried out; give the order again", Life)

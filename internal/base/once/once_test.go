@@ -10,26 +10,26 @@ import (
 	"github.com/leasemap/leasemap/internal/base/progress"
 )
 
-// A log applies orders, and passes its book through a snapshot after each.
+// A log applies admin commands, and passes its record through a snapshot after each.
 type log struct {
-	t     *testing.T
-	book  Book
-	index uint64
-	clock hop.Time
+	t      *testing.T
+	record Record
+	index  uint64
+	clock  hop.Time
 }
 
-func (l *log) ticket() *Ticket {
+func (l *log) idempotencyKey() *IdempotencyKey {
 	l.index++
-	return &Ticket{Index: l.index, Expires: l.clock.Add(Life)}
+	return &IdempotencyKey{Index: l.index, Expires: l.clock.Add(Life)}
 }
 
-// give applies a copy of an order, which gets the outcome verdict if it is carried out.
-func (l *log) give(t *Ticket, subject string, verdict *api.Error, wantRun bool, want api.Code) {
+// give applies a copy of an admin command, which gets the outcome verdict if it is carried out.
+func (l *log) give(t *IdempotencyKey, subject string, verdict *api.Error, wantRun bool, want api.Code) {
 	l.t.Helper()
 	l.index++
 	ran := false
-	book, refusal := l.book.Once(Entry{Ticket: t, Index: l.index, Clock: l.clock, Subject: subject}, func() *api.Error { ran = true; return verdict })
-	if l.book = (Book{}); codec.Decode(codec.Append(nil, book), &l.book) != nil {
+	record, refusal := l.record.Once(Entry{Ticket: t, Index: l.index, Clock: l.clock, Subject: subject}, func() *api.Error { ran = true; return verdict })
+	if l.record = (Record{}); codec.Decode(codec.Append(nil, record), &l.record) != nil {
 		l.t.Fatal("the book can't be read back")
 	}
 	if ran != wantRun || (refusal == nil) != (want == "") || refusal != nil && refusal.Code != want {
@@ -39,11 +39,11 @@ func (l *log) give(t *Ticket, subject string, verdict *api.Error, wantRun bool, 
 
 func TestEveryCopyGetsTheFirstOnesOutcome(t *testing.T) {
 	l := &log{t: t}
-	done, refused, unconfirmed := l.ticket(), l.ticket(), l.ticket()
+	done, refused, unconfirmed := l.idempotencyKey(), l.idempotencyKey(), l.idempotencyKey()
 	l.give(done, "a", nil, true, "")
 	l.give(refused, "b", api.Errorf(api.CodeNotFound, "no b"), true, api.CodeNotFound)
-	l.give(&Ticket{Index: unconfirmed.Index, Refusal: api.Errorf(api.CodeConflict, "needs yes")}, "c", nil, false, api.CodeConflict)
-	l.give(l.ticket(), "a", nil, true, "")
+	l.give(&IdempotencyKey{Index: unconfirmed.Index, Refusal: api.Errorf(api.CodeConflict, "needs yes")}, "c", nil, false, api.CodeConflict)
+	l.give(l.idempotencyKey(), "a", nil, true, "")
 	l.give(refused, "b", nil, false, api.CodeNotFound)
 	l.give(unconfirmed, "c", nil, false, api.CodeConflict)
 	l.clock = l.clock.Add(time.Hour)
@@ -52,22 +52,22 @@ func TestEveryCopyGetsTheFirstOnesOutcome(t *testing.T) {
 
 func TestAnOrderIsRefusedOnceOvertakenOrOld(t *testing.T) {
 	l := &log{t: t}
-	overtaken, other, old, forgotten := l.ticket(), l.ticket(), l.ticket(), l.ticket()
+	overtaken, other, old, forgotten := l.idempotencyKey(), l.idempotencyKey(), l.idempotencyKey(), l.idempotencyKey()
 	l.give(forgotten, "d", nil, true, "")
-	l.give(l.ticket(), "a", nil, true, "")
+	l.give(l.idempotencyKey(), "a", nil, true, "")
 	l.give(overtaken, "a", nil, false, api.CodeConflict)
 	l.give(other, "b", nil, true, "")
 	l.clock = l.clock.Add(Life + 1)
 	l.give(old, "c", nil, false, api.CodeConflict)
-	l.give(&Ticket{Index: l.index + 5, Expires: hop.Forever}, "c", nil, false, api.CodeInvalid)
+	l.give(&IdempotencyKey{Index: l.index + 5, Expires: hop.Forever}, "c", nil, false, api.CodeInvalid)
 
 	l.clock = 0 // Even if the clock is set back.
 	for range maxRecords {
-		l.give(l.ticket(), "e", nil, true, "")
+		l.give(l.idempotencyKey(), "e", nil, true, "")
 	}
 	l.give(forgotten, "d", nil, false, api.CodeConflict)
-	if len(l.book.Records) != maxRecords {
-		t.Errorf("the book has %d records", len(l.book.Records))
+	if len(l.record.Records) != maxRecords {
+		t.Errorf("the book has %d records", len(l.record.Records))
 	}
 }
 
@@ -91,8 +91,8 @@ func TestAnOrderLeavesASourceThatCameBackOrEnded(t *testing.T) {
 		"began":           {api.Declare, nil, active(now + 1), true},
 		"had ended":       {api.Declare, ended, ended, true},
 	} {
-		ticket := Ticket{Source: StandingOf(c.saw, now)}
-		if refusal := ticket.CheckSource(api.SourceChange{Action: c.action}, c.is); (refusal == nil) != c.accepted {
+		idempotencyKey := IdempotencyKey{Source: StandingOf(c.saw, now)}
+		if refusal := idempotencyKey.CheckSource(api.SourceChange{Action: c.action}, c.is); (refusal == nil) != c.accepted {
 			t.Errorf("%s: %s gave %v", name, c.action, refusal)
 		}
 	}

@@ -10,7 +10,7 @@ import (
 // quietAfter is how long a source must have stood still for its next advance to be a return.
 const quietAfter = 3 * time.Second
 
-// Standing is how a source stood when a ticket was made.
+// Standing is how a source stood when an idempotency key was made.
 type Standing struct {
 	State api.SourceState `cbor:",omitempty"`
 	// Quiet says that it was not at work, and had last advanced at the uptime AdvancedAt.
@@ -26,9 +26,9 @@ func StandingOf(s *progress.Source, now time.Duration) Standing {
 	return Standing{State: s.State, Quiet: s.Stopped() || now-s.AdvancedAt >= quietAfter, AdvancedAt: s.AdvancedAt}
 }
 
-// CheckSource refuses to retire a source that has come back since the ticket was made,
-// and to declare one that has ended since. The ticket and the source may be nil.
-func (t *Ticket) CheckSource(c api.SourceChange, s *progress.Source) *api.Error {
+// CheckSource refuses to retire a source that has come back since the idempotency key was made,
+// and to declare one that has ended since. The idempotency key and the source may be nil.
+func (t *IdempotencyKey) CheckSource(c api.SourceChange, s *progress.Source) *api.Error {
 	switch {
 	case t == nil || s == nil:
 	case s.State == t.Source.State && (!t.Source.Quiet || s.AdvancedAt == t.Source.AdvancedAt):

@@ -10,7 +10,7 @@ import (
 // A request's offset is its sender's clock less the cluster's as it arrived. That is the
 // clock's error less the delay on the way, and a delay is never negative. So one offset
 // ahead proves a fast clock, and one in time clears all the late ones before it. Only the
-// sender can prove a slow clock. For a sender that does not measure, a slow clock is told from
+// sender can prove a slow clock: by measuring it, or by contradicting it. Failing both, a slow clock is told from
 // a slow path by this: delays vary in proportion to their size, and a clock's error does not.
 const (
 	// Offsets are steady if steadyRequests of them, over steadyFor, agree within
@@ -39,6 +39,24 @@ type Skew struct {
 	// Right and Slow say what was last proved of the clock, if anything.
 	Right, Slow bool
 	Doubt       Doubt
+	// Ahead is the last offset, if that has proved the clock fast.
+	Ahead time.Duration
+	// SetRight is the cluster's clock as a request in time last followed the proof of a slow one. That request
+	// may have overtaken others, so it does not speak for a late one with earlier records.
+	SetRight hop.Time
+}
+
+// Contradicts reports whether a late request's clock is behind a record that its sender had before it read that clock.
+// No delay explains that, since the clock and the record travel unchanged. A record that is still to come
+// as the request arrives says nothing of the clock.
+func Contradicts(clock, record, arrived hop.Time, tolerance time.Duration) bool {
+	return clock > 0 && clock.Add(tolerance) < min(record, arrived) && record <= arrived.Add(tolerance)
+}
+
+// UnmarshalCBOR also reads those of earlier releases, which end at Doubt.
+func (k *Skew) UnmarshalCBOR(data []byte) error {
+	type fields Skew
+	return codec.DecodeGrown(data, (*fields)(k))
 }
 
 // A Doubt covers a source's last requests, which all came late by their clocks.
@@ -86,6 +104,8 @@ func (f *floor) mostOf(d *Doubt) bool {
 // A Reading is one request's evidence.
 type Reading struct {
 	Offset time.Duration
+	// Stored is the cluster's clock as it was stored, or 0 if its log does not keep SetRight.
+	Stored hop.Time
 	// Records has the event times to mark if the clock was off.
 	Records Span
 	// A Repeat may have been on its way for any time, so it can only clear a doubt.
@@ -93,7 +113,7 @@ type Reading struct {
 	// HeldUp says that it seemed late at a node that had stalled. Its Offset then proves nothing,
 	// and its records share the fate of those before it.
 	HeldUp bool
-	// Measured says that the sender has proof that its clock is slow, from the cluster's clock in an answer.
+	// Measured says that its clock is proved slow, by the cluster's clock in an answer or because it Contradicts a record.
 	Measured bool
 	// Replayed says that a release up to 0.4.0 stored the request. Those kept no floors.
 	Replayed bool
@@ -101,8 +121,12 @@ type Reading struct {
 
 // Read learns from a request that came at the uptime now, and returns the times to mark.
 func (k *Skew) Read(r Reading, now, tolerance time.Duration) Span {
+	slow := k.Slow || !r.Records.Empty() && r.Records.From < k.SetRight && k.SetRight != 0
+	if k.Slow && !r.HeldUp && r.Offset >= -tolerance {
+		k.SetRight = r.Stored
+	}
 	switch {
-	case r.HeldUp && !r.Repeat && k.Slow:
+	case r.HeldUp && !r.Repeat && slow:
 		return r.Records
 	case r.HeldUp:
 		if !r.Repeat && k.Doubt.Requests > 0 {
@@ -110,18 +134,18 @@ func (k *Skew) Read(r Reading, now, tolerance time.Duration) Span {
 		}
 		return Span{}
 	case r.Offset.Abs() <= tolerance:
-		*k = Skew{Right: true}
+		*k = Skew{Right: true, SetRight: k.SetRight}
 		return Span{}
 	case r.Repeat:
 		return Span{}
 	case r.Offset > 0:
-		*k = Skew{}
+		*k = Skew{Ahead: r.Offset, SetRight: k.SetRight}
 		return r.Records
 	case k.Slow:
 		return r.Records
 	}
 	d := &k.Doubt
-	if d.Requests == 0 {
+	if k.Ahead = 0; d.Requests == 0 {
 		*d = Doubt{Least: r.Offset, Most: r.Offset, FirstAt: now}
 	}
 	d.Requests++
@@ -133,6 +157,9 @@ func (k *Skew) Read(r Reading, now, tolerance time.Duration) Span {
 	}
 	if r.Measured || d.steady(tolerance) || d.LastAt-d.FirstAt >= unevenFor {
 		return k.convict()
+	}
+	if slow {
+		return r.Records
 	}
 	return Span{}
 }

@@ -89,7 +89,7 @@ func (ps *Peers) openCall(to *Peer, req *Request, deadline time.Duration, done f
 }
 
 // Ask sends a request to an address, whose store may be unknown. Done runs once, on the
-// loop's lane. ErrUnavailable means that the request never left.
+// loop's executor. ErrUnavailable means that the request never left.
 func (ps *Peers) Ask(to *Peer, addr string, req Request, timeout time.Duration, done func([]byte, error)) {
 	ps.ask(to, addr, req, ps.Env.Uptime()+timeout, func(r reply) { done(r.result()) })
 }
@@ -198,7 +198,7 @@ func (ps *Peers) serveInquiry(from *Peer, id uint64) {
 	ps.send(from, from.Addr, slot.class, item{typ: itemReply, reply: lost}, nil)
 }
 
-// serve answers a request. Respond runs on the loop's lane.
+// serve answers a request. Respond runs on the loop's executor.
 func (ps *Peers) serve(from *Peer, req Request, respond func(reply)) {
 	answer := func(body []byte, err error) {
 		if len(body) > store.MaxEntryBytes && from != nil {

@@ -1,6 +1,6 @@
 // Package calls is how a node talks to its peers: it packs messages into frames, drops those
 // from a disk that has gone back in time, matches requests with replies, and finds the
-// replica that can serve each. All but Router's methods belong to the loop's lane.
+// replica that can serve each. All but Router's methods belong to the loop's executor.
 package calls
 
 import (
@@ -45,7 +45,7 @@ type Peer struct {
 // A Node takes what comes from peers.
 type Node interface {
 	// Serve answers a request, from a peer or else from this node. Respond must be called
-	// once, on the loop's lane.
+	// once, on the loop's executor.
 	Serve(from *Peer, req Request, respond func([]byte, error))
 	Receive(from *Peer, m Message)
 	// Leader returns the best guess at a group's leader, or zero.

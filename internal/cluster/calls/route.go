@@ -83,7 +83,7 @@ func (rt *Router) isSlow(id roster.NodeID) bool {
 	return m.Trouble.Slow != "" || rt.Get(m.Store).WasSlow(rt.Now)
 }
 
-// Route is safe from any goroutine. Done is called once, on any lane, and must not block.
+// Route is safe from any goroutine. Done is called once, on any executor, and must not block.
 func (rt *Router) Route(req Request, timeout time.Duration, done func([]byte, error)) {
 	if len(req.Body) > store.MaxEntryBytes {
 		done(nil, TooLarge(req.Body))
@@ -93,7 +93,7 @@ func (rt *Router) Route(req Request, timeout time.Duration, done func([]byte, er
 	s := &search{router: rt, req: req, deadline: now + timeout, giveUp: now + min(timeout, searchMax), done: done}
 	rt.Post(s.try)
 	if req.Service == CallAny {
-		rt.Lane.After(hedgeAfter, func() { rt.Post(s.hedge) })
+		rt.Executor.After(hedgeAfter, func() { rt.Post(s.hedge) })
 	}
 }
 
@@ -142,7 +142,7 @@ func (s *search) try() {
 		s.fail()
 	case id == 0:
 		s.tried = s.tried[:0]
-		rt.Lane.After(searchPause, func() { rt.Post(s.try) })
+		rt.Executor.After(searchPause, func() { rt.Post(s.try) })
 	case id == rt.Self:
 		rt.askSelf(s.req, s.deadline, func(r reply) { s.answered(id, r) })
 	default:

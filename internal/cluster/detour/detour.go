@@ -76,9 +76,9 @@ func (n *Network) Send(to string, class mesh.Class, parts ...[]byte) bool {
 }
 
 func (n *Network) send(to, via string, class mesh.Class, k kind, parts ...[]byte) bool {
-	h := header{leg: direct, kind: k}
+	h := header{relayHop: direct, kind: k}
 	if via != "" {
-		h.leg, h.addr, to = toRelay, to, via
+		h.relayHop, h.addr, to = toRelay, to, via
 	}
 	return n.Network.Send(to, class, append([][]byte{h.encode()}, parts...)...)
 }
@@ -91,12 +91,12 @@ func (n *Network) Receive(receiver mesh.Receiver) {
 		switch {
 		case !ok:
 			return
-		case h.leg == toRelay:
+		case h.relayHop == toRelay:
 			if n.isMember(h.addr) {
 				n.Network.Send(h.addr, class, header{fromRelay, h.kind, from}.encode(), body)
 			}
 			return
-		case h.leg == fromRelay:
+		case h.relayHop == fromRelay:
 			from, via = h.addr, from
 		}
 		if h.kind == probe {

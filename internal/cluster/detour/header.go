@@ -2,17 +2,17 @@ package detour
 
 // A header goes before each frame. See docs/formats/peers.md.
 type header struct {
-	leg  leg
-	kind kind
+	relayHop relayHop
+	kind     kind
 	// addr is the last receiver on the way to a relay, and the first sender on the way from one.
 	addr string
 }
 
-// A leg is the part of its way that a frame is on. There is at most one relay.
-type leg byte
+// A relayHop is the part of its way that a frame is on. There is at most one relay.
+type relayHop byte
 
 const (
-	direct leg = iota
+	direct relayHop = iota
 	toRelay
 	fromRelay
 )
@@ -29,7 +29,7 @@ const fixedBytes = 3
 
 // encode relies on the mesh's bound of 255 bytes for an address.
 func (h header) encode() []byte {
-	return append([]byte{byte(h.leg), byte(h.kind), byte(len(h.addr))}, h.addr...)
+	return append([]byte{byte(h.relayHop), byte(h.kind), byte(len(h.addr))}, h.addr...)
 }
 
 func parse(frame []byte) (h header, body []byte, ok bool) {
@@ -37,6 +37,6 @@ func parse(frame []byte) (h header, body []byte, ok bool) {
 		return header{}, nil, false
 	}
 	end := fixedBytes + int(frame[2])
-	h = header{leg(frame[0]), kind(frame[1]), string(frame[fixedBytes:end])}
-	return h, frame[end:], h.leg <= fromRelay && h.kind <= echo
+	h = header{relayHop(frame[0]), kind(frame[1]), string(frame[fixedBytes:end])}
+	return h, frame[end:], h.relayHop <= fromRelay && h.kind <= echo
 }

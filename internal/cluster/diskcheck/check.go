@@ -37,7 +37,7 @@ type Node interface {
 	Passed()
 }
 
-// A Check belongs to one opening of a store, and to the loop's lane.
+// A Check belongs to one opening of a store, and to the loop's executor.
 type Check struct {
 	*loop.Loop
 	node  Node
@@ -50,7 +50,7 @@ type Check struct {
 	// claims has the fences that peers last named in their questions.
 	claims map[roster.StoreID]Claim
 	// saving has the peers whose last answers did not count, since their disks had yet to take them.
-	saving map[roster.StoreID]spell
+	saving map[roster.StoreID]tickInterval
 }
 
 type sent struct {
@@ -67,7 +67,7 @@ func New(l *loop.Loop, node Node, fresh bool, saved []byte) (*Check, error) {
 		}
 	}
 	c := &Check{Loop: l, node: node, fresh: fresh, askedAt: map[sent]loop.Tick{}, claims: map[roster.StoreID]Claim{}}
-	c.rules, c.saving = newProtocol(c, found), map[roster.StoreID]spell{}
+	c.rules, c.saving = newProtocol(c, found), map[roster.StoreID]tickInterval{}
 	return c, nil
 }
 

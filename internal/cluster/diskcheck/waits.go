@@ -58,17 +58,17 @@ func (c *Check) silentKeepers() []roster.StoreID {
 	return c.missingAmong(c.rules.vouchers())
 }
 
-// A spell is a run of answers that did not count.
-type spell struct{ first, last loop.Tick }
+// A tickInterval is a run of answers that did not count.
+type tickInterval struct{ first, last loop.Tick }
 
 func (c *Check) noteSaving(peer roster.StoreID, saving bool) {
 	switch s, ok := c.saving[peer]; {
 	case !saving:
 		delete(c.saving, peer)
 	case ok && c.Now-s.last < health.GoneAfter:
-		c.saving[peer] = spell{s.first, c.Now}
+		c.saving[peer] = tickInterval{s.first, c.Now}
 	default:
-		c.saving[peer] = spell{c.Now, c.Now}
+		c.saving[peer] = tickInterval{c.Now, c.Now}
 	}
 }
 

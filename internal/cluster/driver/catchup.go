@@ -82,7 +82,7 @@ func (r *replica) loadAppend(f *follower, m *pb.Message) {
 	})
 }
 
-// load reads entries' payloads on the file lane. Done gets nil if one is gone.
+// load reads entries' payloads on the file executor. Done gets nil if one is gone.
 func (r *replica) load(entries []*pb.Entry, done func([]*pb.Entry)) {
 	r.loadReadable(entries, func(loaded []*pb.Entry) {
 		if len(loaded) < len(entries) {

@@ -1,6 +1,6 @@
 // Package driver runs a node's Raft groups on go.etcd.io/raft: it saves and sends what each
 // asks for, feeds their state machines, moves their copies and leads as the roster says, and
-// catches other replicas up. All but Group's methods belong to the loop's lane.
+// catches other replicas up. All but Group's methods belong to the loop's executor.
 package driver
 
 import (
@@ -21,7 +21,7 @@ type Node interface {
 	Publish()
 	// Retire gives up this node's store.
 	Retire(reason error)
-	// Command submits a change of the roster. Done runs on the loop's lane.
+	// Command submits a change of the roster. Done runs on the loop's executor.
 	Command(c roster.Command, done func(error))
 	// Floor returns the least log that this node may vote for in a group, until ForgetFloor.
 	Floor(roster.GroupID) store.Position
@@ -54,20 +54,20 @@ type Driver struct {
 	kinds  []Kind
 	memory platform.Memory // As it was at the start.
 
-	snapshotLane platform.Lane // Writes snapshots, and scrubs.
-	replicas     []*replica    // In order of ID.
-	closing      map[roster.GroupID]bool
-	disk         diskState
-	throttle     throttle
-	pieces       pieceQueue
-	scrubber     scrubber
+	snapshotExecutor platform.Executor // Writes snapshots, and scrubs.
+	replicas         []*replica        // In order of ID.
+	closing          map[roster.GroupID]bool
+	disk             diskState
+	throttle         throttle
+	pieces           pieceQueue
+	scrubber         scrubber
 }
 
 // New returns a driver with no replica open.
 func New(l *loop.Loop, peers *calls.Peers, node Node, cfg Config, kinds []Kind) *Driver {
 	return &Driver{
 		Loop: l, peers: peers, node: node, cfg: cfg, kinds: kinds, memory: l.Env.Memory(),
-		snapshotLane: l.Env.NewLane("snapshots"), closing: map[roster.GroupID]bool{},
+		snapshotExecutor: l.Env.NewExecutor("snapshots"), closing: map[roster.GroupID]bool{},
 	}
 }
 
@@ -117,7 +117,7 @@ func (d *Driver) Receive(from *calls.Peer, m calls.Message) bool {
 	return true
 }
 
-// Serve answers a request for a group. Respond runs on the loop's lane.
+// Serve answers a request for a group. Respond runs on the loop's executor.
 func (d *Driver) Serve(from *calls.Peer, req calls.Request, respond func([]byte, error)) {
 	later := func(body []byte, err error) { d.Post(func() { respond(body, err) }) }
 	switch r := d.replica(req.Group); {
@@ -130,7 +130,7 @@ func (d *Driver) Serve(from *calls.Peer, req calls.Request, respond func([]byte,
 	case req.Service == calls.CallLeader && r.lead == nil:
 		respond(nil, calls.ErrNotLeader)
 	case req.Service == calls.CallLeader || (req.Service == calls.CallAny && r.current):
-		r.group.lane.Do(func() { r.group.serve(req, later) })
+		r.group.executor.Do(func() { r.group.serve(req, later) })
 	default:
 		respond(nil, calls.ErrUnavailable)
 	}
@@ -147,10 +147,10 @@ func (d *Driver) Leave() (busy bool) {
 // Closing reports whether a replica is open, or its machine has yet to close.
 func (d *Driver) Closing() bool { return len(d.replicas) > 0 || len(d.closing) > 0 }
 
-// Stop calls done, on any lane, once no snapshot is being written. All replicas must have closed.
+// Stop calls done, on any executor, once no snapshot is being written. All replicas must have closed.
 func (d *Driver) Stop(done func()) {
-	d.snapshotLane.Do(func() {
-		d.snapshotLane.Close()
+	d.snapshotExecutor.Do(func() {
+		d.snapshotExecutor.Close()
 		done()
 	})
 }

@@ -47,7 +47,7 @@ func (r *replica) pathOf(req fetchRequest) (string, error) {
 	return path.Join(r.group.dir, req.Name), nil
 }
 
-// serveFetch reads a piece at the throttle's pace. Reply is called from any lane.
+// serveFetch reads a piece at the throttle's pace. Reply is called from any executor.
 func (r *replica) serveFetch(from *calls.Peer, body []byte, reply func([]byte, error)) {
 	var req fetchRequest
 	err := codec.Decode(body, &req)
@@ -93,7 +93,7 @@ type download struct {
 	done       func(error)
 }
 
-// fetch durably replaces a file with a peer's. Done runs on the loop's lane, unless the
+// fetch durably replaces a file with a peer's. Done runs on the loop's executor, unless the
 // replica is closed by then.
 func (r *replica) fetch(req fetchRequest, sources []roster.StoreID, done func(error)) {
 	name, err := r.pathOf(req)

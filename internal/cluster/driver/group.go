@@ -18,14 +18,14 @@ import (
 type Group struct {
 	id          roster.GroupID
 	driver      *Driver
-	replica     *replica // Touched only on the loop's lane.
+	replica     *replica // Touched only on the loop's executor.
 	log         *store.Log
-	lane        platform.Lane
+	executor    platform.Executor
 	dir         string
 	snapshotDir string
 	newMachine  func(*Group) Machine
 
-	// The rest belongs to lane.
+	// The rest belongs to executor.
 	machine  Machine
 	applied  uint64
 	awaited  *store.Snapshot // To be restored once the log has reached it.
@@ -36,7 +36,7 @@ type Group struct {
 func newGroup(r *replica, newMachine func(*Group) Machine) *Group {
 	d := r.driver
 	return &Group{
-		id: r.ID, driver: d, replica: r, log: r.Log, lane: d.Env.NewLane(d.View.Name(r.ID)),
+		id: r.ID, driver: d, replica: r, log: r.Log, executor: d.Env.NewExecutor(d.View.Name(r.ID)),
 		dir: d.Store.GroupDir(r.ID), snapshotDir: d.Store.SnapshotDir(), newMachine: newMachine,
 	}
 }
@@ -44,27 +44,27 @@ func newGroup(r *replica, newMachine func(*Group) Machine) *Group {
 // ID names the group.
 func (g *Group) ID() roster.GroupID { return g.id }
 
-// Lane is where the machine's methods run.
-func (g *Group) Lane() platform.Lane { return g.lane }
+// Executor is where the machine's methods run.
+func (g *Group) Executor() platform.Executor { return g.executor }
 
 // Dir is the directory for the machine's files. It goes when the replica does.
 func (g *Group) Dir() string { return g.dir }
 
 // Propose appends data to the log. It must not be empty, or change until done. Propose is
-// called on the lane. Done runs there once, right after Apply if all went well.
+// called on the executor. Done runs there once, right after Apply if all went well.
 // With ErrNotLeader or ErrOverloaded the entry surely was not saved; with ErrUnknown
 // it may be.
 func (g *Group) Propose(data []byte, done func(result []byte, err error)) {
 	p := proposal{data: data, term: g.leadTerm, done: done}
 	if p.term == 0 {
-		g.lane.Do(func() { done(nil, calls.ErrNotLeader) })
+		g.executor.Do(func() { done(nil, calls.ErrNotLeader) })
 		return
 	}
 	g.driver.Post(func() { g.replica.propose(p) })
 }
 
 // ReadEntry returns the data of an applied entry, which is empty for Raft's own. It
-// is safe from any lane, and may wait for the disk. The result is in buf if that is large enough.
+// is safe from any executor, and may wait for the disk. The result is in buf if that is large enough.
 func (g *Group) ReadEntry(index uint64, buf []byte) ([]byte, error) {
 	e, err := g.log.Read(index, buf)
 	if err != nil {
@@ -78,14 +78,14 @@ func (g *Group) ReadEntry(index uint64, buf []byte) ([]byte, error) {
 }
 
 // Repair replaces a damaged or missing file of Dir with another replica's. That copy
-// is not checked; calling again tries a different replica first. Done runs on the lane.
+// is not checked; calling again tries a different replica first. Done runs on the executor.
 func (g *Group) Repair(file string, done func(error)) {
 	r := g.replica
 	r.post(func() {
 		r.snapshots.repairs++
 		r.fetch(fetchRequest{Name: file}, r.otherVoters(r.snapshots.repairs), func(err error) {
 			r.noteRepair(file, err)
-			g.lane.Do(func() { done(err) })
+			g.executor.Do(func() { done(err) })
 		})
 	})
 }
@@ -102,10 +102,10 @@ func (g *Group) Discard(files ...string) {
 	})
 }
 
-// startFrom has the machine go on from a snapshot. It is called on the loop's lane.
+// startFrom has the machine go on from a snapshot. It is called on the loop's executor.
 func (g *Group) startFrom(s store.Snapshot) {
 	g.replica.snapshots.restoring++
-	g.lane.Do(func() {
+	g.executor.Do(func() {
 		if g.awaited != nil {
 			g.replica.post(g.replica.restored) // Superseded.
 		}
@@ -232,13 +232,13 @@ func (g *Group) serve(req calls.Request, reply func([]byte, error)) {
 	}
 }
 
-// close ends the machine and its lane, then runs done on the loop's lane.
+// close ends the machine and its executor, then runs done on the loop's executor.
 func (g *Group) close(done func()) {
-	g.lane.Do(func() {
+	g.executor.Do(func() {
 		if g.machine != nil {
 			g.machine.Close()
 		}
-		g.lane.Close()
+		g.executor.Close()
 		g.driver.Post(done)
 	})
 }

@@ -9,14 +9,14 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/store"
 )
 
-// An atOnce is a lane that runs each function as it is posted.
-type atOnce struct{ platform.Lane }
+// An atOnce is an executor that runs each function as it is posted.
+type atOnce struct{ platform.Executor }
 
 func (atOnce) Do(f func()) { f() }
 
 type envAtOnce struct{ platform.Env }
 
-func (envAtOnce) NewLane(string) platform.Lane { return atOnce{} }
+func (envAtOnce) NewExecutor(string) platform.Executor { return atOnce{} }
 
 // A shard discards its expired files again with each hour, and every sweep goes through the list.
 func TestAFileThatIsDiscardedAgainIsListedOnce(t *testing.T) {

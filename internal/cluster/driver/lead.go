@@ -116,7 +116,7 @@ func (r *replica) stepDown() {
 		return
 	}
 	r.lead = nil
-	r.group.lane.Do(r.group.stopLeading)
+	r.group.executor.Do(r.group.stopLeading)
 	r.giveUp(r.proposals.queued, calls.ErrNotLeader)
 	r.proposals.queued = nil
 }
@@ -279,6 +279,6 @@ func (r *replica) report() {
 	l.reporting = true
 	d.node.Command(roster.Command{Report: &roster.GroupReport{Group: r.ID, Report: now}}, func(error) {
 		// The view that it makes may take a moment longer than the answer.
-		d.Lane.After(3*loop.TickEvery, func() { l.reporting = false })
+		d.Executor.After(3*loop.TickEvery, func() { l.reporting = false })
 	})
 }

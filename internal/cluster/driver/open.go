@@ -87,7 +87,7 @@ func (d *Driver) openReplica(p roster.Placement) {
 }
 
 // closeReplica stops a replica at once. Its machine closes later, and then closed
-// runs on the loop's lane; until that calls its argument, the group is not reopened.
+// runs on the loop's executor; until that calls its argument, the group is not reopened.
 func (d *Driver) closeReplica(r *replica, closed func(finish func())) {
 	r.closed, d.closing[r.ID] = true, true
 	d.replicas = slices.DeleteFunc(slices.Clone(d.replicas), func(other *replica) bool { return other == r })

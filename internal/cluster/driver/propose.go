@@ -22,7 +22,7 @@ const (
 	outcomeWait = loop.Second / 2
 )
 
-// A proposal is an entry on its way into the log. Done runs on the group's lane.
+// A proposal is an entry on its way into the log. Done runs on the group's executor.
 type proposal struct {
 	data []byte
 	term uint64 // The only term in which it may be proposed, or 0 for any.
@@ -58,12 +58,13 @@ func (r *replica) propose(p proposal) {
 
 // canWait reports whether a proposal may wait for the next heartbeat, to share its
 // frames and syncs. In a large cluster every node sends small entries to the same few
-// groups, and a crowded group sends each entry to every node.
+// groups, and a crowded group sends each entry to every node. A large one would share little,
+// and is often one of many that go in turn.
 func (r *replica) canWait(p proposal) bool {
-	return r.crowded() || (p.term == 0 && len(p.data) < calls.InlineBytes && len(r.driver.View.Members) > loop.Crowd)
+	return r.crowded() && len(p.data) <= calls.SmallBytes || (p.term == 0 && len(p.data) < calls.InlineBytes && len(r.driver.View.Members) > loop.Crowd)
 }
 
-func (r *replica) refuse(p proposal, err error) { r.group.lane.Do(func() { p.done(nil, err) }) }
+func (r *replica) refuse(p proposal, err error) { r.group.executor.Do(func() { p.done(nil, err) }) }
 
 // giveUp ends proposals that were accepted.
 func (r *replica) giveUp(list []proposal, err error) {

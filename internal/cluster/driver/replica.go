@@ -22,7 +22,7 @@ const (
 	// inflightBytes carries 400 MB/s over a round trip, with its sync, of 20 ms.
 	inflightBytes    = 8 << 20
 	inflightMessages = 128
-	// applyingBytes bounds what waits on a machine's lane. The rest waits on disk.
+	// applyingBytes bounds what waits on a machine's executor. The rest waits on disk.
 	applyingBytes = 16 << 20
 
 	// A leader caches about 0.7 s of a full flow log, for followers that fall behind
@@ -35,7 +35,7 @@ const (
 // stored is what the disk holds of a replica.
 type stored = store.Group
 
-// A replica drives one group's Raft on the loop's lane. Its machine is in group.
+// A replica drives one group's Raft on the loop's executor. Its machine is in group.
 type replica struct {
 	*stored
 	driver     *Driver
@@ -75,7 +75,7 @@ type replica struct {
 	lack      lack
 }
 
-// post runs f on the loop's lane, unless the replica is closed by then.
+// post runs f on the loop's executor, unless the replica is closed by then.
 func (r *replica) post(f func()) {
 	r.driver.Post(func() {
 		if !r.closed {
@@ -173,7 +173,7 @@ func (r *replica) persist(m *pb.Message, voted bool, responses []*pb.Message) {
 	})
 }
 
-// write appends to the log, and runs done on the loop's lane once that is durable.
+// write appends to the log, and runs done on the loop's executor once that is durable.
 func (r *replica) write(records []wal.Record, values []wal.Value, done func([]wal.Location)) {
 	d := r.driver
 	r.writing++
@@ -201,14 +201,14 @@ func (r *replica) deliver(responses []*pb.Message) {
 	}
 }
 
-// apply hands committed entries to the machine's lane.
+// apply hands committed entries to the machine's executor.
 func (r *replica) apply(m *pb.Message) {
 	var leadTerm uint64
 	if r.lead != nil {
 		leadTerm = r.lead.term
 	}
 	work := r.claim(m.Entries)
-	r.group.lane.Do(func() {
+	r.group.executor.Do(func() {
 		changes, ok := r.group.apply(work, leadTerm)
 		r.post(func() {
 			if ok {

@@ -58,11 +58,11 @@ func (d *Driver) scrub() {
 	}
 }
 
-// scrubStep reads so many bytes by check, whose result runs on the loop's lane.
+// scrubStep reads so many bytes by check, whose result runs on the loop's executor.
 func (d *Driver) scrubStep(bytes int64, check func() (take func())) {
 	s := &d.scrubber
 	s.busy, s.nextAt = true, d.Now+loop.Tick(bytes*int64(loop.Second)/scrubRate)
-	d.snapshotLane.Do(func() {
+	d.snapshotExecutor.Do(func() {
 		take := check()
 		d.Post(func() {
 			s.busy = false

@@ -68,19 +68,23 @@ func (r *replica) takeSnapshot() {
 	}
 	s.taking, s.takenAt = true, r.driver.Now
 	from := r.Snapshot.File
-	g.lane.Do(func() {
+	g.executor.Do(func() {
 		if g.broken || g.awaited != nil {
 			r.post(func() { s.taking = false })
 			return
 		}
 		index, taken := g.applied, g.machine.Snapshot()
-		// The loop's lane hears of this right after the entries up to index, so its
+		if taken.Write == nil {
+			r.post(func() { s.taking = false })
+			return
+		}
+		// The loop's executor hears of this right after the entries up to index, so its
 		// configuration is the one that goes with the snapshot.
 		r.driver.Post(func() {
 			if s.taking = !r.closed && r.Snapshot.File == from; s.taking {
 				r.writeSnapshot(index, taken)
 			} else {
-				r.driver.snapshotLane.Do(taken.discard)
+				r.driver.snapshotExecutor.Do(taken.discard)
 			}
 		})
 	})
@@ -100,7 +104,7 @@ func (r *replica) writeSnapshot(index uint64, taken Snapshot) {
 	}
 	s.writing = &info
 	from, name, entries, bytes := r.Snapshot.File, r.snapshotPath(info.File), s.entries, s.bytes
-	d.snapshotLane.Do(func() {
+	d.snapshotExecutor.Do(func() {
 		size, err := taken.Save(d.Env.FS(), name)
 		d.Post(func() {
 			s.writing = nil

@@ -111,10 +111,10 @@ func (t *Table) unfinished(uptime time.Duration) time.Duration {
 	return uptime - t.writing[0]
 }
 
-// NoteTimer takes how late a timer on the loop's lane ran.
+// NoteTimer takes how late a timer on the loop's executor ran.
 func (t *Table) NoteTimer(late time.Duration) { t.lateness = [2]time.Duration{late, t.lateness[0]} }
 
-// cpuWait is for a commit's four turns on the loop's lane. One late timer may have been a pause.
+// cpuWait is for a commit's four turns on the loop's executor. One late timer may have been a pause.
 func (t *Table) cpuWait() time.Duration { return 4 * min(t.lateness[0], t.lateness[1]) }
 
 // NoteStep takes, on each tick, how long a step would wait for a CPU, and for its entries from the disk.

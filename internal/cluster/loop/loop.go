@@ -1,5 +1,5 @@
-// Package loop is the lane on which a node's cluster layer runs, and the few facts that all
-// its parts read. The lane never waits for a state machine or for bulk I/O.
+// Package loop is the executor on which a node's cluster layer runs, and the few facts that all
+// its parts read. The executor never waits for a state machine or for bulk I/O.
 package loop
 
 import (
@@ -40,7 +40,7 @@ const (
 	Removed
 )
 
-// A Loop belongs to its lane, but for Env, Log, Name, Post and RemoveFile.
+// A Loop belongs to its executor, but for Env, Log, Name, Post and RemoveFile.
 type Loop struct {
 	Env  platform.Env
 	Log  *slog.Logger
@@ -53,29 +53,29 @@ type Loop struct {
 	Store    *store.Store // Nil only while retiring.
 	View     *roster.View // The newest that is known to be committed, or nil.
 
-	Lane platform.Lane
+	Executor platform.Executor
 	// Files reads and writes what is sent to catch a replica up, and deletes files.
-	Files platform.Lane
+	Files platform.Executor
 
 	flush    func()
 	flushing bool // A flush is posted.
 	warned   map[string]Tick
 }
 
-// New returns a loop that has no lanes yet.
+// New returns a loop that has no executors yet.
 func New(env platform.Env, name string) *Loop {
 	return &Loop{Env: env, Log: env.Log(), Name: name, Now: 1, warned: map[string]Tick{}}
 }
 
-// Start makes the lanes. Flush sends and saves what the events before it caused.
+// Start makes the executors. Flush sends and saves what the events before it caused.
 func (l *Loop) Start(flush func()) {
-	l.flush, l.Lane, l.Files = flush, l.Env.NewLane("host"), l.Env.NewLane("files")
+	l.flush, l.Executor, l.Files = flush, l.Env.NewExecutor("host"), l.Env.NewExecutor("files")
 }
 
-// Post runs f on the lane, and then a flush. Events that are already queued run before
+// Post runs f on the executor, and then a flush. Events that are already queued run before
 // that, so they share frames and syncs.
 func (l *Loop) Post(f func()) {
-	l.Lane.Do(func() {
+	l.Executor.Do(func() {
 		f()
 		l.FlushSoon()
 	})
@@ -85,7 +85,7 @@ func (l *Loop) Post(f func()) {
 func (l *Loop) FlushSoon() {
 	if !l.flushing {
 		l.flushing = true
-		l.Lane.Do(func() {
+		l.Executor.Do(func() {
 			l.flushing = false
 			l.flush()
 		})

@@ -12,7 +12,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 )
 
-// A Ticket is an operator's order to found a cluster from exactly these empty stores. Zero is none.
+// A Ticket is an operator's admin command to found a cluster from exactly these empty stores. Zero is none.
 //
 // Invariant: empty stores become a cluster only on their ticket. Only the first founder acts on it, and
 // its store then belongs to that cluster. So a ticket founds at most one, however often and late it arrives.

@@ -17,7 +17,7 @@ type Node interface {
 	// Contact greets an address, with a wish to join unless that is nil. Answered is called
 	// only if an answer comes.
 	Contact(addr string, join *roster.Join, answered func(by roster.Member, origin Origin))
-	// Command submits a change of the roster. Done runs on the loop's lane.
+	// Command submits a change of the roster. Done runs on the loop's executor.
 	Command(c roster.Command, done func(error))
 	// Opened follows a change of the loop's Store. A fresh one was just formatted.
 	Opened(found store.Found, fresh bool) error
@@ -41,7 +41,7 @@ type Config struct {
 	WAL       wal.Options
 }
 
-// A Member belongs to the loop's lane.
+// A Member belongs to the loop's executor.
 type Member struct {
 	*loop.Loop
 	cfg  Config
@@ -49,7 +49,7 @@ type Member struct {
 
 	identity   store.Identity
 	earlier    bool          // The identity on disk has an earlier release's version.
-	version    atomic.Uint32 // The identity's, for other lanes.
+	version    atomic.Uint32 // The identity's, for other executors.
 	join       joinState
 	claim      claim
 	viewAt     loop.Tick

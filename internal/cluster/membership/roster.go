@@ -18,7 +18,7 @@ type rosterMachine struct {
 	view   *roster.View
 }
 
-// NewRosterMachine returns the roster's machine. It is safe from any lane.
+// NewRosterMachine returns the roster's machine. It is safe from any executor.
 func (mb *Member) NewRosterMachine(newest *roster.View) driver.Machine {
 	return &rosterMachine{mb, newest}
 }
@@ -34,9 +34,9 @@ func (m *rosterMachine) Apply(index uint64, data []byte) []byte {
 	}
 	switch {
 	case c.Look:
-		return codec.Append(nil, once.Ticket{Index: index})
+		return codec.Append(nil, once.IdempotencyKey{Index: index})
 	case c.Ticket != nil:
-		v, refusal := m.view.ApplyOrder(index, c)
+		v, refusal := m.view.ApplyAdminCommand(index, c)
 		m.adopt(v)
 		return codec.Append(nil, refusal)
 	}

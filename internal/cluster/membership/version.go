@@ -9,7 +9,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/store"
 )
 
-// Version returns the cluster version that the data directory is marked with. It is safe from any lane.
+// Version returns the cluster version that the data directory is marked with. It is safe from any executor.
 func (mb *Member) Version() compat.Version { return compat.Version(mb.version.Load()) }
 
 // Adopt marks the data directory with a version that the cluster has reached. It must come before the node

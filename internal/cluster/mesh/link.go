@@ -247,6 +247,9 @@ func (l *link) flush(c *conn) error {
 		rest[0] = l.headers[len(l.headers)-frameHeaderBytes:]
 		rest = rest[1+n:]
 	}
+	if sending := l.tcp.config.Sending; sending != nil {
+		sending(l.to, l.sending.bytes-len(l.sending.counts)*frameOverhead+len(l.headers))
+	}
 	return c.writeAll(l.sending.parts)
 }
 

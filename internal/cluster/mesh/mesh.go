@@ -23,7 +23,7 @@ const MaxFrameBytes = 64 << 20
 
 // A Receiver is given each frame that arrives, with the sender's peer address. It
 // owns the frame. It runs on any goroutine, maybe several at once, and should only
-// hand the frame to a lane. While it blocks, that connection is not read.
+// hand the frame to an executor. While it blocks, that connection is not read.
 type Receiver func(from string, class Class, frame []byte)
 
 // A Network is one node's link to the others, which it names by peer address. All

@@ -39,6 +39,8 @@ type Config struct {
 	TLS *tls.Config
 	// Log is told when connections fail and recover. Nil discards.
 	Log *slog.Logger
+	// Sending, unless nil, is told the size of the frames in each write to a peer, with their headers.
+	Sending func(to string, bytes int)
 }
 
 // TCP is the real Network. Frames go one way on each connection: a node dials a

@@ -25,9 +25,9 @@ type Machine struct {
 	running sync.WaitGroup
 	cpu     cpuWatch
 
-	mu     sync.Mutex
-	lanes  map[*goLane]struct{}
-	closed bool
+	mu        sync.Mutex
+	executors map[*goExecutor]struct{}
+	closed    bool
 }
 
 // Open makes dir if need be, and locks it until Close or the end of the process.
@@ -44,7 +44,7 @@ func Open(dir string, log *slog.Logger) (*Machine, error) {
 		return nil, fmt.Errorf("the data directory %s is in use by another process: stop it, or choose another directory", dir)
 	}
 	shareOneCore()
-	m := &Machine{dir: osFS(dir), log: log, lock: lock, started: time.Now(), lanes: map[*goLane]struct{}{}}
+	m := &Machine{dir: osFS(dir), log: log, lock: lock, started: time.Now(), executors: map[*goExecutor]struct{}{}}
 	m.running.Go(m.watchCPU)
 	return m, nil
 }
@@ -55,21 +55,21 @@ func (m *Machine) isClosed() bool {
 	return m.closed
 }
 
-// NewLane starts a goroutine, which ends when the lane or the machine is closed.
-func (m *Machine) NewLane(name string) Lane {
-	l := newGoLane()
+// NewExecutor starts a goroutine, which ends when the executor or the machine is closed.
+func (m *Machine) NewExecutor(name string) Executor {
+	l := newGoExecutor()
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.closed {
 		l.Close()
 		return l
 	}
-	m.lanes[l] = struct{}{}
+	m.executors[l] = struct{}{}
 	m.running.Go(func() {
 		l.run(name)
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		delete(m.lanes, l)
+		delete(m.executors, l)
 	})
 	return l
 }
@@ -96,12 +96,12 @@ func (m *Machine) Fail(err error) {
 	os.Exit(1)
 }
 
-// Close closes every lane, waits for the functions that are running on them, and
-// unlocks the directory. It must not be called from a lane.
+// Close closes every executor, waits for the functions that are running on them, and
+// unlocks the directory. It must not be called from an executor.
 func (m *Machine) Close() error {
 	m.mu.Lock()
 	m.closed = true
-	for l := range m.lanes {
+	for l := range m.executors {
 		l.Close()
 	}
 	m.mu.Unlock()

@@ -20,6 +20,9 @@ const (
 	// garbageBytes is how far the heap may grow between collections. A node at full
 	// load makes that much garbage in about 4 s.
 	garbageBytes = 400 << 20
+	// A collection costs the bytes with pointers. Where those are many, the heap grows by garbagePerScanned
+	// for each, up to one part in garbageShare of the limit. The rest caches the address index.
+	garbagePerScanned, garbageShare = 4, 6
 	// leastGarbage is the same in percent of what is live, for the largest heaps.
 	leastGarbage = 25
 	// fullSize is the Limit that the bounds on buffers are chosen for: that of a node with 4 GiB.
@@ -50,6 +53,11 @@ func (m Memory) Scale(bound int) int {
 		return bound
 	}
 	return int(float64(bound) * min(1, float64(m.Limit)/fullSize))
+}
+
+// Fit is Scale for a bound that also grows, up to fourfold, on a node with more than the usual memory.
+func (m Memory) Fit(bound int) int {
+	return max(m.Scale(bound), int(float64(bound)*min(4, float64(m.Limit)/fullSize)))
 }
 
 // Memory follows the limit that PaceHeap sets.
@@ -107,6 +115,12 @@ func heapLimit() int64 {
 	return max(1, limit/5*4)
 }
 
+// garbagePercent returns how far the heap may grow between collections, in steps of five.
+func garbagePercent(live, scanned, limit int64) int64 {
+	garbage := max(garbageBytes, min(garbagePerScanned*scanned, limit/garbageShare))
+	return min(max(100*garbage/max(1, live)/5*5, leastGarbage), 100)
+}
+
 // PaceHeap keeps the heap within the process's memory, and a large one from doubling between
 // collections, until ctx ends. GOMEMLIMIT and GOGC each replace one of the two.
 func PaceHeap(ctx context.Context) {
@@ -121,8 +135,8 @@ func PaceHeap(ctx context.Context) {
 			debug.SetMemoryLimit(to)
 			limit = to
 		}
-		v := readMetrics("/gc/heap/live:bytes", "/gc/cycles/total:gc-cycles")
-		if to := min(max(100*garbageBytes/max(1, v[0])/5*5, leastGarbage), 100); os.Getenv("GOGC") == "" && to != percent {
+		v := readMetrics("/gc/heap/live:bytes", "/gc/cycles/total:gc-cycles", "/gc/scan/heap:bytes")
+		if to := garbagePercent(v[0], v[2], heapLimit()); os.Getenv("GOGC") == "" && to != percent {
 			debug.SetGCPercent(int(to))
 			percent = to
 		}

@@ -13,10 +13,10 @@ import (
 // ErrNoSpace matches, with errors.Is, the error of a write to a full disk.
 var ErrNoSpace error = syscall.ENOSPC
 
-// A Lane runs functions one at a time, in the order they were posted. State that
-// only one lane touches needs no lock. Both methods are safe from anywhere, never
-// block, and do nothing once the lane is closed.
-type Lane interface {
+// An Executor runs functions one at a time, in the order they were posted. State that
+// only one executor touches needs no lock. Both methods are safe from anywhere, never
+// block, and do nothing once the executor is closed.
+type Executor interface {
 	Do(func())
 	// After posts f once d has passed.
 	After(d time.Duration, f func())
@@ -26,7 +26,7 @@ type Lane interface {
 
 // Env is all that a node knows of its machine, apart from the network.
 type Env interface {
-	NewLane(name string) Lane
+	NewExecutor(name string) Executor
 	// Now is this machine's wall clock, which may be wrong or jump.
 	Now() time.Time
 	// Uptime is monotonic, and keeps running while the process is paused.
@@ -36,7 +36,7 @@ type Env interface {
 	// CPUWait is how long some work would wait because the process is kept from its cores, to
 	// judge by the last second. The process's own load does not count.
 	CPUWait(work time.Duration) time.Duration
-	// Cores is how many lanes can run at once.
+	// Cores is how many executors can run at once.
 	Cores() int
 	Memory() Memory
 	// SpareFiles is how many files may be kept open only to save opening them again.

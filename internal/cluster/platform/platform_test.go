@@ -44,12 +44,12 @@ func TestDirectoryHasOneUserAtATime(t *testing.T) {
 
 func TestLaneKeepsEachPostersOrderAndDropsTheRestWhenClosed(t *testing.T) {
 	m := open(t, t.TempDir())
-	lane, next := m.NewLane("test"), make([]int, 4)
+	executor, next := m.NewExecutor("test"), make([]int, 4)
 	var posters sync.WaitGroup
 	for p := range next {
 		posters.Go(func() {
 			for i := range 5000 {
-				lane.Do(func() {
+				executor.Do(func() {
 					if next[p] == i {
 						next[p]++
 					}
@@ -59,9 +59,9 @@ func TestLaneKeepsEachPostersOrderAndDropsTheRestWhenClosed(t *testing.T) {
 	}
 	posters.Wait()
 	closed := make(chan struct{})
-	lane.After(time.Millisecond, func() {
-		lane.Do(func() { lane.Close(); close(closed) })
-		lane.Do(func() { t.Error("ran after Close") })
+	executor.After(time.Millisecond, func() {
+		executor.Do(func() { executor.Close(); close(closed) })
+		executor.Do(func() { t.Error("ran after Close") })
 	})
 	<-closed
 	must(t, m.Close())

@@ -58,9 +58,9 @@ type KindSpec struct {
 	// CountFor, if set, says how many groups so many active members need. When members have
 	// joined, groups are added up to that. None is ever taken away.
 	CountFor func(members int) int
-	// New makes a replica's machine, on the group's lane. Host.Roster is not nil by then.
+	// New makes a replica's machine, on the group's executor. Host.Roster is not nil by then.
 	New func(*Group) Machine
-	// CheckFile, if set, reads all of a file that came from a peer, on any lane. If it
+	// CheckFile, if set, reads all of a file that came from a peer, on any executor. If it
 	// returns platform.ErrDamaged, another peer's copy is tried, so rot never spreads.
 	CheckFile func(fsys platform.FS, dir, name string) error
 	// Forgets, if set, reports whether a follower keeps none of an entry's bytes once it has applied it.
@@ -109,9 +109,9 @@ type Config struct {
 	// SegmentBytes is the size of the log's files.
 	SegmentBytes int64
 	// OnSlow hears when the node becomes much slower than its peers. It runs on the loop's
-	// lane, and must not block.
+	// executor, and must not block.
 	OnSlow func()
-	// Lag gives what the roster should record of this node. It too runs on the loop's lane.
+	// Lag gives what the roster should record of this node. It too runs on the loop's executor.
 	Lag func() roster.Lag
 	// Unwritable says why the node can't create files, or "". It then leads only what no other can.
 	Unwritable func() string

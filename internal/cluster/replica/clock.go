@@ -29,7 +29,7 @@ type confirmations struct {
 }
 
 // ConfirmClock reports whether most of the roster's voters have borne out Clock since the call. Until then it may be
-// behind, since a machine that is suspended can't tell. Done is called on any lane, and must not block.
+// behind, since a machine that is suspended can't tell. Done is called on any executor, and must not block.
 func (h *Host) ConfirmClock(done func(confirmed bool)) {
 	h.loop.Post(func() {
 		c := &h.confirmations

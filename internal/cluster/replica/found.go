@@ -94,7 +94,7 @@ func (f *Founding) AddFile(g GroupID, name string, write func(io.Writer) error) 
 	return platform.WriteAtomic(f.env.FS(), path.Join(f.store.GroupDir(g), name), write)
 }
 
-// Finish makes the disk a founder's, and calls done on any lane. Until then a node
+// Finish makes the disk a founder's, and calls done on any executor. Until then a node
 // would find no store there.
 func (f *Founding) Finish(done func(error)) {
 	log, _, err := wal.Open(f.env, wal.Options{Dir: store.WALDir(f.store.ID)})
@@ -111,11 +111,11 @@ func (f *Founding) Finish(done func(error)) {
 	for _, g := range f.store.Groups() {
 		values = append(values, g.HardValue(), g.SnapshotValue())
 	}
-	lane := f.env.NewLane("founding")
+	executor := f.env.NewExecutor("founding")
 	log.Append(nil, values, func(wal.Mark, []wal.Location) {
-		lane.Do(func() {
+		executor.Do(func() {
 			log.Close()
-			lane.Close()
+			executor.Close()
 			identity := store.Identity{Version: max(f.Version, compat.Oldest), Name: f.me.Name, Store: f.store.ID, Seed: &f.seed}
 			done(identity.Save(f.env.FS()))
 		})

@@ -24,7 +24,7 @@ type greeting struct {
 	Check  *diskcheck.Question `cbor:"3,keyasint,omitempty"`
 	// Missed names the silent member whose address this greeting goes to.
 	Missed string `cbor:"5,keyasint,omitempty"`
-	// Ticket passes an operator's order on to the first founder.
+	// Ticket passes an operator's admin command on to the first founder.
 	Ticket membership.Ticket `cbor:"10,keyasint,omitempty"`
 }
 

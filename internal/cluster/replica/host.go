@@ -22,7 +22,7 @@ import (
 )
 
 // Host runs a node's replicas. Its exported methods are safe from any goroutine;
-// everything else runs on the loop's lane.
+// everything else runs on the loop's executor.
 type Host struct {
 	loop  *loop.Loop
 	cfg   Config
@@ -75,7 +75,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config, kinds []KindSpec) (*H
 	h.driver = driver.New(h.loop, h.peers, w, disk, h.driverKinds())
 	h.publish()
 	h.peers.Listen()
-	h.loop.Lane.Do(h.tick)
+	h.loop.Executor.Do(h.tick)
 	return h, nil
 }
 
@@ -132,7 +132,7 @@ func (h *Host) flush() {
 
 func (h *Host) tick() {
 	l := h.loop
-	l.Lane.After(loop.TickEvery, h.tick)
+	l.Executor.After(loop.TickEvery, h.tick)
 	l.Now++
 	h.peers.Expire()
 	h.member.Tick()
@@ -197,11 +197,11 @@ func (h *Host) stopWhenIdle(deadline time.Duration, done func()) {
 	}
 	l.FlushSoon()
 	if h.driver.Closing() {
-		l.Lane.After(loop.TickEvery/10, func() { h.stopWhenIdle(deadline, done) })
+		l.Executor.After(loop.TickEvery/10, func() { h.stopWhenIdle(deadline, done) })
 		return
 	}
 	h.flush()
-	l.Lane.Close()
+	l.Executor.Close()
 	h.peers.Close()
 	h.driver.Stop(func() {
 		l.Files.Do(func() {

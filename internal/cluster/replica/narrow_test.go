@@ -17,14 +17,14 @@ type narrowLink struct {
 }
 
 func (l narrowLink) Receive(r mesh.Receiver) {
-	lane, freeAt := l.env.NewLane("link"), time.Duration(0)
+	executor, freeAt := l.env.NewExecutor("link"), time.Duration(0)
 	l.Network.Receive(func(from string, class mesh.Class, frame []byte) {
 		if class != mesh.Transfer {
 			r(from, class, frame)
 			return
 		}
 		freeAt = max(freeAt, l.env.Uptime()) + time.Duration(len(frame))*80*time.Microsecond
-		lane.After(freeAt-l.env.Uptime(), func() { r(from, class, frame) })
+		executor.After(freeAt-l.env.Uptime(), func() { r(from, class, frame) })
 	})
 }
 

@@ -20,7 +20,7 @@ func (h *Host) Note(name string) []byte {
 }
 
 // SaveNote keeps a few bytes in this node's store, if it is running. They are not replicated. Done is called once
-// they are durable, or won't be soon. It is called on any lane, and must not block.
+// they are durable, or won't be soon. It is called on any executor, and must not block.
 func (h *Host) SaveNote(name string, data []byte, done func()) {
 	l, finish := h.loop, sync.OnceFunc(done)
 	l.Post(func() {
@@ -28,7 +28,7 @@ func (h *Host) SaveNote(name string, data []byte, done func()) {
 			finish()
 			return
 		}
-		l.Lane.After(noteTimeout, finish)
+		l.Executor.After(noteTimeout, finish)
 		l.Store.WAL.Append(nil, []wal.Value{store.NoteValue(name, data)}, func(wal.Mark, []wal.Location) {
 			h.notes.Store(name, data)
 			finish()

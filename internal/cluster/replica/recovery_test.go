@@ -45,14 +45,14 @@ func (c *cluster) move(n *node) {
 // A slowLink delays the pieces of snapshots that come to a node.
 type slowLink struct {
 	mesh.Network
-	lane  platform.Lane
-	delay time.Duration
+	executor platform.Executor
+	delay    time.Duration
 }
 
 func (s slowLink) Receive(r mesh.Receiver) {
 	s.Network.Receive(func(from string, class mesh.Class, frame []byte) {
 		if class == mesh.Transfer {
-			s.lane.After(s.delay, func() { r(from, class, frame) })
+			s.executor.After(s.delay, func() { r(from, class, frame) })
 		} else {
 			r(from, class, frame)
 		}
@@ -66,7 +66,7 @@ func (c *cluster) emptyBehindSlowLink(n *node, g GroupID, delay time.Duration) {
 	n.Kill()
 	n.SetDisk(sim.NewDisk())
 	n.wrap = func(env platform.Env, net mesh.Network) mesh.Network {
-		return slowLink{net, env.NewLane("link"), delay}
+		return slowLink{net, env.NewExecutor("link"), delay}
 	}
 	c.start(n)
 }

@@ -14,13 +14,13 @@ import (
 )
 
 // Submit proposes data on a group's leader, wherever it is. Data must never change
-// afterwards. Done is called once, on any lane, and must not block; its errors are
+// afterwards. Done is called once, on any executor, and must not block; its errors are
 // those of Group.Propose.
 func (h *Host) Submit(g GroupID, data []byte, timeout time.Duration, done func([]byte, error)) {
 	h.router.Route(calls.Request{Service: calls.Submit, Group: g, Body: data}, timeout, done)
 }
 
-// Call has a replica's machine serve a request. Done is called once, on any lane,
+// Call has a replica's machine serve a request. Done is called once, on any executor,
 // and must not block. A call to AnyReplica may be served more than once.
 func (h *Host) Call(g GroupID, to Target, method uint8, body []byte, timeout time.Duration, done func([]byte, error)) {
 	req := calls.Request{Service: calls.CallLeader, Group: g, Method: method, Body: body}
@@ -31,7 +31,7 @@ func (h *Host) Call(g GroupID, to Target, method uint8, body []byte, timeout tim
 }
 
 // Init founds a cluster from the empty nodes of Config.Peers, once it is given the
-// ticket that it returns. Done runs on the loop's lane.
+// ticket that it returns. Done runs on the loop's executor.
 func (h *Host) Init(ticket membership.Ticket, done func(membership.Progress, error)) {
 	h.loop.Post(func() { done(h.member.Init(ticket)) })
 }
@@ -63,7 +63,7 @@ func (h *Host) Resume(name string, done func(error)) { h.command(roster.Command{
 // Remove forgets a member for good. It must be drained, or gone.
 func (h *Host) Remove(name string, done func(error)) { h.command(roster.Command{Remove: name}, done) }
 
-// command submits a change of the roster. Done runs on the loop's lane.
+// command submits a change of the roster. Done runs on the loop's executor.
 func (h *Host) command(c roster.Command, done func(error)) {
 	c.Rules = roster.CurrentRules
 	h.Submit(roster.Group, codec.Append(nil, c), commandTimeout, func(refusal []byte, err error) {

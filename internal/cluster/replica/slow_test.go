@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/cluster/calls"
 	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/testkit/slowtest"
@@ -119,7 +120,7 @@ func TestAReadGoesToAnotherCopyWhenOneIsSlow(t *testing.T) {
 	c.write(outsider, filer, 2)
 	c.Run(time.Second)
 	busy := c.leaderOf(filer)
-	busy.ledgers[filer].group.Lane().Do(func() {
+	busy.ledgers[filer].group.Executor().Do(func() {
 		busy.Disk.SetSyncDelay(time.Minute)
 		_ = busy.Disk.SyncDir(".")
 		busy.Disk.SetSyncDelay(0)
@@ -139,6 +140,19 @@ func TestNoLeadMovesWhenAllDisksAreSlow(t *testing.T) {
 	w.longest(time.Minute)
 	if c.terms() != terms || len(c.view().Troubles()) > 0 {
 		t.Errorf("there were %d elections, and the roster says %q", c.terms()-terms, c.view().Troubles())
+	}
+}
+
+func TestALargeEntryOfACrowdWaitsForNoHeartbeat(t *testing.T) {
+	c := newCluster(t, 1, loop.Crowd+2)
+	leader, began := c.leaderOf(everywhere), c.Elapsed()
+	for range 20 {
+		if err := c.await(func(done func(error)) { c.submit(leader, everywhere, 2*calls.SmallBytes, done) }); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if took := c.Elapsed() - began; took > time.Second {
+		t.Errorf("20 in turn took %v of simulated time", took)
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/wal"
 )
 
-// published is what the loop's lane shows to other goroutines. It is immutable.
+// published is what the loop's executor shows to other goroutines. It is immutable.
 type published struct {
 	view     *roster.View
 	wal      *wal.Log

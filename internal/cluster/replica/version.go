@@ -46,14 +46,14 @@ func (h *Host) CheckBuilds(v compat.Version, done func(error)) {
 		}
 		heard(h.member.Me())
 		for try := range time.Duration(buildGreetings) {
-			l.Lane.After(try*greetTimeout/buildGreetings, func() {
+			l.Executor.After(try*greetTimeout/buildGreetings, func() {
 				for _, m := range awaited {
 					h.greet(nil, m.PeerAddr, greeting{}, func(w *welcome) { heard(w.Member) })
 				}
 				l.FlushSoon()
 			})
 		}
-		l.Lane.After(greetTimeout, func() {
+		l.Executor.After(greetTimeout, func() {
 			if len(awaited) > 0 {
 				done(awaited[0].UnknownBuild())
 				awaited = nil

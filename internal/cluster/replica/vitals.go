@@ -30,7 +30,7 @@ func (h *Host) checkHealth() {
 	g, l, uptime := &h.gauge, h.loop, h.loop.Env.Uptime()
 	// The ticks themselves fall into step with a CPU quota, whose period is the same.
 	if l.Every(2) {
-		l.Lane.After(loop.TickEvery/2, func() { h.peers.Health.NoteTimer(l.Env.Uptime() - uptime - loop.TickEvery/2) })
+		l.Executor.After(loop.TickEvery/2, func() { h.peers.Health.NoteTimer(l.Env.Uptime() - uptime - loop.TickEvery/2) })
 	}
 	h.peers.Health.NoteStep(l.Now, l.Env.CPUWait(stepWork), l.Store.WAL.ReadWait())
 	h.peers.Health.NoteHung(h.cfg.HungRead(loop.TickEvery))
@@ -89,6 +89,6 @@ func (h *Host) reportTrouble() {
 	}
 	h.gauge.reporting = true
 	h.command(roster.Command{Trouble: &roster.TroubleReport{Store: h.loop.Store.ID, Trouble: now}}, func(error) {
-		h.loop.Lane.After(time.Second, func() { h.gauge.reporting = false })
+		h.loop.Executor.After(time.Second, func() { h.gauge.reporting = false })
 	})
 }

@@ -182,8 +182,8 @@ func drainTwoZones(t *testing.T, seed uint64) (waited bool) {
 // slowEntries delays entries, but not heartbeats, to all nodes but one.
 type slowEntries struct {
 	mesh.Network
-	lane   platform.Lane
-	spared string
+	executor platform.Executor
+	spared   string
 }
 
 func (s slowEntries) Send(to string, class mesh.Class, parts ...[]byte) bool {
@@ -191,7 +191,7 @@ func (s slowEntries) Send(to string, class mesh.Class, parts ...[]byte) bool {
 		return s.Network.Send(to, class, parts...)
 	}
 	frame := slices.Concat(parts...)
-	s.lane.After(350*time.Millisecond, func() { s.Network.Send(to, class, frame) })
+	s.executor.After(350*time.Millisecond, func() { s.Network.Send(to, class, frame) })
 	return true
 }
 
@@ -202,7 +202,7 @@ func TestALeaderThatDiesAsItsVotersChangeHasASuccessor(t *testing.T) {
 		c.settle()
 		leader, learner := c.nodes[1], c.newNode()
 		leader.wrap = func(env platform.Env, net mesh.Network) mesh.Network {
-			return slowEntries{net, env.NewLane("link"), learner.Addr}
+			return slowEntries{net, env.NewExecutor("link"), learner.Addr}
 		}
 		c.restart(leader)
 		c.settle()

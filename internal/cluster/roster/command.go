@@ -45,8 +45,8 @@ type Command struct {
 	// Finalize raises the cluster's version.
 	Finalize compat.Version `cbor:",omitempty"`
 	// Look changes nothing, and asks for the Ticket that one of those four may then carry.
-	Look   bool         `cbor:",omitempty"`
-	Ticket *once.Ticket `cbor:",omitempty"`
+	Look   bool                 `cbor:",omitempty"`
+	Ticket *once.IdempotencyKey `cbor:",omitempty"`
 }
 
 // A Join admits a new member, gives a member a new store, or changes its addresses or its build.

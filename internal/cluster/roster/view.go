@@ -160,7 +160,7 @@ type View struct {
 	Members []Member    // Member i has ID i+1. Removed members stay listed.
 	Kinds   []KindInfo  // In order of Kind.
 	Groups  []Placement // In order of ID.
-	Orders  once.Book   `cbor:",omitzero"`
+	Orders  once.Record `cbor:",omitzero"`
 	// Finalized is zero in a cluster that was founded before there were versions. Read it through Version.
 	Finalized compat.Version `cbor:",omitempty"`
 }

@@ -23,7 +23,7 @@ const MaxEntryBytes = 48 << 20
 
 // placeholder stands in for a payload that is only on disk. Raft looks at nothing but a
 // payload's length, so it never waits for a read; whoever sends or applies the entry
-// loads it on another lane. Nothing touches these bytes, so they take no memory.
+// loads it on another executor. Nothing touches these bytes, so they take no memory.
 var placeholder [MaxEntryBytes]byte
 
 // IsPlaceholder reports whether an entry's payload has yet to be loaded.
@@ -48,7 +48,7 @@ type slot struct {
 }
 
 // A Log indexes one group's entries in the shared log, and caches the newest.
-// Only the loop's lane changes it, so that lane reads without the lock.
+// Only the loop's executor changes it, so that executor reads without the lock.
 type Log struct {
 	wal *wal.Log
 
@@ -177,7 +177,7 @@ func (l *Log) LastBefore(segment wal.Segment) uint64 {
 	return l.Base.Index + uint64(n)
 }
 
-// Read returns an entry with a copy of its payload, from any lane. It may wait for the disk.
+// Read returns an entry with a copy of its payload, from any executor. It may wait for the disk.
 func (l *Log) Read(index uint64, buf []byte) (*pb.Entry, error) {
 	l.mu.RLock()
 	var s slot
@@ -293,7 +293,7 @@ func (l *Log) Position(index uint64) Position {
 // LastIndex implements raft.Storage.
 func (l *Log) LastIndex() (uint64, error) { return l.Last().Index, nil }
 
-// FirstIndex implements raft.Storage, and is safe from any lane.
+// FirstIndex implements raft.Storage, and is safe from any executor.
 func (l *Log) FirstIndex() (uint64, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()

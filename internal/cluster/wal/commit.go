@@ -17,7 +17,7 @@ const diskCheckInterval = 250 * time.Millisecond
 // entries come together, on a beat, and each is waited for.
 const paceBurst = 3
 
-// post runs a step on the log's lane, and stops the node if it fails.
+// post runs a step on the log's executor, and stops the node if it fails.
 func (l *Log) post(after time.Duration, step func() error) {
 	run := func() {
 		l.busy.Lock()
@@ -32,9 +32,9 @@ func (l *Log) post(after time.Duration, step func() error) {
 		}
 	}
 	if after > 0 {
-		l.lane.After(after, run)
+		l.executor.After(after, run)
 	} else {
-		l.lane.Do(run)
+		l.executor.Do(run)
 	}
 }
 
@@ -122,7 +122,7 @@ func (l *Log) finish(b batch) {
 	}
 }
 
-// publish shows the writer's state to other lanes.
+// publish shows the writer's state to other executors.
 func (l *Log) publish() {
 	w := l.writer
 	l.mu.Lock()

@@ -21,16 +21,16 @@ const (
 	maxAppendBytes = 1 << 30
 )
 
-// A Log is an open write-ahead log. Its methods are safe from any lane. A failed
+// A Log is an open write-ahead log. Its methods are safe from any executor. A failed
 // write or sync calls Env.Fail, and no later append completes.
 type Log struct {
-	env     platform.Env
-	options Options
-	lane    platform.Lane
+	env      platform.Env
+	options  Options
+	executor platform.Executor
 
 	readTimes readTimes
 
-	busy      sync.Mutex // held by each step on lane, so that Close can wait for it
+	busy      sync.Mutex // held by each step on executor, so that Close can wait for it
 	writer    *writer
 	nextBatch time.Duration // the uptime before which Pace allows no batch
 	closed    bool
@@ -48,7 +48,7 @@ type Log struct {
 	shrunk    bool
 	lasting   []uint32
 	segments  []segment // the writer's, as last published
-	freed     freed     // durable; only the lane changes it
+	freed     freed     // durable; only the executor changes it
 }
 
 // A request is one call of Append.
@@ -73,7 +73,7 @@ func Open(env platform.Env, o Options) (*Log, *Recovered, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the log in %s: %w", o.Dir, err)
 	}
-	l := &Log{env: env, options: o, lane: env.NewLane("wal"), writer: w, lazy: map[string][]byte{}}
+	l := &Log{env: env, options: o, executor: env.NewExecutor("wal"), writer: w, lazy: map[string][]byte{}}
 	l.freed, _ = parseFreed(w.values[freedKey]) // Recovery has read it.
 	l.publish()
 	if err := l.checkDisk(); err != nil {
@@ -86,7 +86,7 @@ func Open(env platform.Env, o Options) (*Log, *Recovered, error) {
 
 // Append saves records and values together, without blocking. Once they and all
 // earlier appends are synced, done (which may be nil) gets the batch's mark and
-// each record's location. It runs on the log's own lane, in the order of appends,
+// each record's location. It runs on the log's own executor, in the order of appends,
 // and must not block. With nothing to save, Append only waits for earlier appends.
 // The slices must not change until done, nor a value's bytes ever.
 func (l *Log) Append(records []Record, values []Value, done func(Mark, []Location)) {
@@ -168,7 +168,7 @@ func (l *Log) Stats() Stats {
 // Close waits for a write in progress, and drops the appends still queued, as a
 // crash would. It must not be called from an append's done.
 func (l *Log) Close() {
-	l.lane.Close()
+	l.executor.Close()
 	l.busy.Lock()
 	defer l.busy.Unlock()
 	l.closed = true

@@ -14,7 +14,7 @@ import (
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Read returns the payload at a location, in buf if that is large enough. It blocks
-// the calling lane and bypasses the page cache. The error matches ErrDeleted or
+// the calling executor and bypasses the page cache. The error matches ErrDeleted or
 // ErrCorrupt where those are the cause.
 func (l *Log) Read(at Location, buf []byte) ([]byte, error) {
 	data, err := l.read(at, buf)

@@ -11,11 +11,13 @@ import (
 // that reaches one of those is Parked. Nil leaves nothing unknown.
 type Doubt struct {
 	// Hops has those that proxies made on the window's other shelves. Any may be a previous tenant's, so
-	// such a proxy is followed on the ones that are among its Habits, if it has kept to any.
-	Hops   []Evidence
-	Habits *Habits
+	// such a proxy is followed on the ones that are among its RecentBackends, if it has kept to any.
+	Hops           []Evidence
+	RecentBackends *RecentBackends
 	// Owned reports whether such a source has leased or routed a middlebox.
 	Owned func(hop.ServiceID) bool
+	// Sealed says that the window's hops are out of reach, so only routes show a way for sure.
+	Sealed bool
 }
 
 // hasHopsOf reports whether a proxy has a hop on another shelf.
@@ -23,10 +25,10 @@ func (d *Doubt) hasHopsOf(proxy hop.Party) bool {
 	return d != nil && slices.ContainsFunc(d.Hops, func(e Evidence) bool { return e.destination(proxy, nil, false).hops > 0 })
 }
 
-// doubts reports whether the way on from a door may change.
-func (f *Forwarding) doubts(at Door) bool {
+// doubts reports whether the way on from an endpoint may change.
+func (f *Forwarding) doubts(at Endpoint) bool {
 	d := f.Doubt
-	return d != nil && (d.Owned(at.Party.Service()) || at.Party.Role() == hop.Proxy && !f.onlyRouted(at.Party) && (d.hasHopsOf(at.Party) || d.hasBlindHopOf(at.Party)))
+	return d != nil && (d.Owned(at.Party.Service()) || at.Party.Role() == hop.Proxy && !f.onlyRouted(at.Party) && (d.Sealed || d.hasHopsOf(at.Party) || d.hasBlindHopOf(at.Party)))
 }
 
 func (d *Doubt) hasBlindHopOf(proxy hop.Party) bool {
@@ -45,9 +47,9 @@ func (d *Doubt) Add(e Evidence) {
 func (f *Forwarding) doubtedDestination(proxy hop.Party) destination {
 	usual, all := destination{lookups: f.LooseProxies}, destination{lookups: f.LooseProxies}
 	for i, e := range append([]Evidence{f.Evidence}, f.Doubt.Hops...) {
-		fixed := i == 0 && f.Habits == nil
+		fixed := i == 0 && f.RecentBackends == nil
 		for rotated := range e.byProxy.in(madeBy(proxy)) {
-			if all.add(keyOf(rotated), f.Leases); fixed || f.Doubt.Habits.has(rotated) {
+			if all.add(keyOf(rotated), f.Leases); fixed || f.Doubt.RecentBackends.has(rotated) {
 				usual.add(keyOf(rotated), f.Leases)
 			}
 			if usual.several {
@@ -66,14 +68,14 @@ func (d *Doubt) appendInto(dst []hop.Key, s hop.ServiceID, regions *lease.Table)
 	if d == nil {
 		return dst
 	}
-	dst = append(dst, d.Habits.into(s)...)
+	dst = append(dst, d.RecentBackends.into(s)...)
 	for _, e := range d.Hops {
 		dst = e.appendFollowedTo(dst, s, regions)
 	}
 	return dst
 }
 
-func (h *Habits) has(rotated hop.Key) bool {
+func (h *RecentBackends) has(rotated hop.Key) bool {
 	if h == nil {
 		return false
 	}
@@ -81,8 +83,8 @@ func (h *Habits) has(rotated hop.Key) bool {
 	return found
 }
 
-// Evidence returns all the habits as if one window had them.
-func (h *Habits) Evidence() Evidence {
+// Evidence returns all the recent backends as if one window had them.
+func (h *RecentBackends) Evidence() Evidence {
 	if h == nil {
 		return Evidence{}
 	}

@@ -104,8 +104,8 @@ func (e Evidence) Unused() bool { return len(e.hops) == 0 }
 // A destination is where some hops of a proxy went.
 type destination struct {
 	// The port is 0 unless the hops agree on it. A service met in several roles is a gateway
-	// before a proxy, and a proxy before a front.
-	Door
+	// before a proxy, and a proxy before a virtual IP.
+	Endpoint
 	hops    int
 	several bool // They went to more than one service.
 	spread  bool // They went to one service in more than one region.
@@ -122,7 +122,7 @@ func (d *destination) add(k hop.Key, regions *lease.Table) {
 	k = k.Counted()
 	switch d.hops++; {
 	case d.hops == 1:
-		d.Door = Door{k.Callee(), k.Port()}
+		d.Endpoint = Endpoint{k.Callee(), k.Port()}
 	case k.Callee().Service() != d.Party.Service():
 		both, same := regions.OneService(d.Party.Service(), k.Callee().Service())
 		d.several, d.spread = d.several || !same || d.Party.Middlebox() || k.Callee().Middlebox(), true

@@ -2,6 +2,7 @@ package collapse
 
 import (
 	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -95,29 +96,29 @@ func TestFollow(t *testing.T) {
 
 func TestAProxyInAnOpenWindowKeepsToItsHabits(t *testing.T) {
 	type (
-		hops   = []hop.Key
-		habits = map[hop.Key]hop.Window
+		hops           = []hop.Key
+		recentBackends = map[hop.Key]hop.Window
 	)
 	const since = 10
 	usual, ghost, third := key(lb, checkout, 80), key(lb, search, 80), key(lb, cart, 80)
 	for name, c := range map[string]struct {
-		habits   habits
-		evidence hops
-		callee   hop.ServiceID
-		aside    hops
+		recentBackends recentBackends
+		evidence       hops
+		callee         hop.ServiceID
+		aside          hops
 	}{
-		"a ghost is set aside":                      {habits{usual: since}, hops{usual, ghost}, checkout, hops{ghost}},
-		"and so are two":                            {habits{usual: since}, hops{usual, ghost, third}, checkout, hops{third, ghost}},
-		"a habit lasts only an hour":                {habits{usual: since - 1}, hops{usual, ghost}, lb, nil},
-		"another proxy's habit is no guide":         {habits{key(innerLB, checkout, 80): since}, hops{usual, ghost}, lb, nil},
-		"two usual backends are still two":          {habits{usual: since, third: since}, hops{usual, ghost, third}, lb, nil},
-		"unless the window has only one of them":    {habits{usual: since, third: since}, hops{usual, ghost}, checkout, hops{ghost}},
-		"with no usual hop, a new one is followed":  {habits{usual: since}, hops{ghost}, search, nil},
-		"and two new ones are not":                  {habits{usual: since}, hops{ghost, third}, lb, nil},
-		"a ghost port does not hide the usual port": {habits{key(lb, gw, 443): since}, hops{key(lb, gw, 80), key(lb, gw, 443)}, checkout, hops{key(lb, gw, 80)}},
+		"a ghost is set aside":                      {recentBackends{usual: since}, hops{usual, ghost}, checkout, hops{ghost}},
+		"and so are two":                            {recentBackends{usual: since}, hops{usual, ghost, third}, checkout, hops{third, ghost}},
+		"a habit lasts only an hour":                {recentBackends{usual: since - 1}, hops{usual, ghost}, lb, nil},
+		"another proxy's habit is no guide":         {recentBackends{key(innerLB, checkout, 80): since}, hops{usual, ghost}, lb, nil},
+		"two usual backends are still two":          {recentBackends{usual: since, third: since}, hops{usual, ghost, third}, lb, nil},
+		"unless the window has only one of them":    {recentBackends{usual: since, third: since}, hops{usual, ghost}, checkout, hops{ghost}},
+		"with no usual hop, a new one is followed":  {recentBackends{usual: since}, hops{ghost}, search, nil},
+		"and two new ones are not":                  {recentBackends{usual: since}, hops{ghost, third}, lb, nil},
+		"a ghost port does not hide the usual port": {recentBackends{key(lb, gw, 443): since}, hops{key(lb, gw, 80), key(lb, gw, 443)}, checkout, hops{key(lb, gw, 80)}},
 	} {
 		f := forwarding([]lease.Route{route(gw, 443, checkout, 80)}, c.evidence)
-		f.Habits, f.Since = NewHabits(c.habits), since
+		f.RecentBackends, f.Since = NewRecentBackends(c.recentBackends), since
 		if got, aside := f.Follow(key(cart, lb, 443)), f.SetAside(Any); got.Callee != c.callee || !slices.Equal(aside, c.aside) {
 			t.Errorf("%s: got %#v, with %v set aside", name, got, aside)
 		}
@@ -131,7 +132,7 @@ func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
 		path   Path
 		caller hop.Party
 	}
-	for seed := range uint64(500) {
+	for seed := range uint64(800) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		service := func() hop.ServiceID { return hop.ServiceID(random.IntN(int(services))) }
 		port := func() uint16 { return []uint16{1, 2, 65535}[random.IntN(3)] }
@@ -143,6 +144,9 @@ func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
 		for s := gw; s < services; s++ {
 			routes = append(routes, route(s, port(), max(cart, service()), port()))
 		}
+		if seed >= 500 { // Only a proxy with no route is followed by its hops.
+			routes = routes[:lb-gw]
+		}
 		for range random.IntN(40) {
 			k := key(service(), service(), port())
 			if hops = append(hops, hop.Row{Key: k, Count: hop.Count{Flows: 1 + random.Int64N(9)}}); k.Evidence() {
@@ -152,12 +156,15 @@ func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
 		slices.SortFunc(hops, func(a, b hop.Row) int { return cmp.Compare(a.Key, b.Key) })
 		f := forwarding(routes, evidence)
 		if seed%2 == 1 {
-			f.Habits, f.Since = drawHabits(random, evidence), 2
+			f.RecentBackends, f.Since = drawRecentBackends(random, evidence), 2
 		}
 		filter := []Filter{
 			{Caller: Any, Callee: Any}, {Caller: Any, Callee: service()}, {Caller: Any, Callee: service(), Through: true},
 			{Caller: service(), Callee: Any}, {Caller: service(), Callee: service(), Through: true},
 		}[seed%5]
+		if seed >= 500 {
+			filter = Filter{Caller: Any, Callee: Any, Callees: NewGroup(service(), service(), service()), Through: seed%3 == 0}
+		}
 
 		checkNeedsNoEvidence(t, seed, f, hops)
 
@@ -178,10 +185,8 @@ func TestFilteredSumsEqualFollowingEveryHop(t *testing.T) {
 		for _, r := range sum.Rows {
 			missing[row{sum.Paths[r.Path], r.Caller}] -= r.Flows
 		}
-		for r, flows := range missing {
-			if flows != 0 {
-				t.Fatalf("seed %d, filter %+v: %#v is off by %d flows", seed, filter, r, flows)
-			}
+		if maps.DeleteFunc(missing, func(_ row, flows int64) bool { return flows == 0 }); len(missing) > 0 {
+			t.Fatalf("seed %d, filter %+v: these are off: %#v", seed, filter, missing)
 		}
 	}
 }
@@ -197,12 +202,12 @@ func checkNeedsNoEvidence(t *testing.T, seed uint64, f Forwarding, hops []hop.Ro
 	}
 }
 
-func drawHabits(random *rand.Rand, evidence []hop.Key) *Habits {
+func drawRecentBackends(random *rand.Rand, evidence []hop.Key) *RecentBackends {
 	usual := map[hop.Key]hop.Window{}
 	for _, k := range evidence {
 		usual[k] = hop.Window(random.IntN(3))
 	}
-	return NewHabits(usual)
+	return NewRecentBackends(usual)
 }
 
 func TestEvidenceFindsTheSameCandidatesHoweverItWasBuilt(t *testing.T) {

@@ -51,6 +51,9 @@ func (h Hops) Slice(from, to int) Hops { return Hops{h.Keys[from:to], h.Counts[f
 
 // In returns the rows whose keys are in r.
 func (h Hops) In(r KeyRange) Hops {
+	if r == AllKeys {
+		return h
+	}
 	from, _ := slices.BinarySearch(h.Keys, r.First)
 	return h.Slice(from, from+r.Leading(h.Keys[from:]))
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// FollowLogged returns the path of requests from the backend that their log names, which is k's callee. That may be a front
+// FollowLogged returns the path of requests from the backend that their log names, which is k's callee. That may be a virtual IP
 // or a middlebox, so the path goes on for as long as the window shows exactly one way. Its Entry is where it ends.
 // It goes on from a middlebox only if passes allows that.
 func (f Forwarding) FollowLogged(k hop.Key, passes func(middlebox hop.ServiceID) bool) Path {
@@ -17,7 +17,7 @@ func (f Forwarding) FollowLogged(k hop.Key, passes func(middlebox hop.ServiceID)
 		parked bool
 		passed [maxSteps]listener
 	)
-	at := Door{k.Callee(), k.Port()}
+	at := Endpoint{k.Callee(), k.Port()}
 	for steps := 0; at.Party.KeepsPort() && (!at.Party.Middlebox() || passes(at.Party.Service())) && steps < maxSteps; steps++ {
 		next, _, sole := f.onward(at)
 		if parked = parked || f.doubts(at); !sole || slices.Contains(passed[:steps], at.listener()) {
@@ -31,6 +31,22 @@ func (f Forwarding) FollowLogged(k hop.Key, passes func(middlebox hop.ServiceID)
 	path := Unfollowed(hop.NewKey(0, at.Party, at.Port))
 	path.Via, path.Parked = via, parked
 	return path
+}
+
+// GradeTarget returns the Target of a path of requests, which is their grade.
+func GradeTarget(g hop.Grade) Target {
+	if g == 0 {
+		return ""
+	}
+	return Target([]byte{byte(g)})
+}
+
+// Grade undoes GradeTarget.
+func (t Target) Grade() hop.Grade {
+	if t == "" {
+		return 0
+	}
+	return hop.Grade(t[0])
 }
 
 // LoggedCandidates is Candidates for the paths of FollowLogged to or through one service.

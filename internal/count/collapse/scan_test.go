@@ -21,11 +21,11 @@ func TestAPortScanCostsItsPortsOnce(t *testing.T) {
 		scan, intoProxy = append(scan, hop.NewKey(proxy, gateway, port+1)), append(intoProxy, hop.NewKey(cart, proxy, port+1))
 		last[scan[port]], counts = 1, append(counts, hop.Count{Flows: 1})
 	}
-	habits, start := NewHabits(last), time.Now()
+	recentBackends, start := NewRecentBackends(last), time.Now()
 	ghost := hop.NewKey(proxy, hop.NewParty(4, hop.Plain), 0)
 	for _, evidence := range [][]hop.Key{{scan[442], ghost}, append(slices.Clone(scan), ghost)} {
 		f := forwarding(nil, evidence)
-		f.Habits = habits
+		f.RecentBackends = recentBackends
 		var sum Sum
 		sum.Reset()
 		filter := Filter{Caller: Any, Callee: gateway.Service(), AnyPort: true}

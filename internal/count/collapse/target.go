@@ -23,12 +23,12 @@ const (
 	targetHeader = 3
 )
 
-func newTarget(passed []Door, end Door, final bool) Target {
+func newTarget(passed []Endpoint, end Endpoint, final bool) Target {
 	t := []byte(PortUnknown)
 	if final {
 		t, end.Port = []byte(Arrived), 0
 	}
-	if len(passed) == 0 && (final || end == Door{Party: hop.NewParty(end.Party.Service(), hop.Plain)}) {
+	if len(passed) == 0 && (final || end == Endpoint{Party: hop.NewParty(end.Party.Service(), hop.Plain)}) {
 		return Target(t)
 	}
 	t = binary.BigEndian.AppendUint16(t, end.Port)
@@ -38,28 +38,28 @@ func newTarget(passed []Door, end Door, final bool) Target {
 	return Target(t)
 }
 
-// NewTarget returns that of flows which pass some doors, from their path's callee on, and whose window shows no one way on from the end.
-func NewTarget(passed []Door, end Door) Target { return newTarget(passed, end, false) }
+// NewTarget returns that of flows which pass some endpoints, from their path's callee on, and whose window shows no one way on from the end.
+func NewTarget(passed []Endpoint, end Endpoint) Target { return newTarget(passed, end, false) }
 
 // Final reports whether the flows were meant for t's end. Otherwise their window did not show the
 // way on: the port is unknown or has several backends, or the end is a middlebox with no single backend.
 func (t Target) Final() bool { return t >= Arrived }
 
 // Unpack returns the parties that t passes, from its path's callee on, and where it ends.
-func (t Target) Unpack(callee hop.ServiceID) (passed []hop.Party, end Door) {
+func (t Target) Unpack(callee hop.ServiceID) (passed []hop.Party, end Endpoint) {
 	for rest := []byte(t[min(len(t), targetHeader):]); len(rest) >= viaStride; rest = rest[viaStride:] {
 		passed = append(passed, hop.Party(binary.BigEndian.Uint32(rest)))
 	}
 	if len(passed) == 0 {
-		return nil, Door{Party: hop.NewParty(callee, hop.Plain)}
+		return nil, Endpoint{Party: hop.NewParty(callee, hop.Plain)}
 	}
 	last := len(passed) - 1
-	return passed[:last:last], Door{passed[last], binary.BigEndian.Uint16([]byte(t[1:]))}
+	return passed[:last:last], Endpoint{passed[last], binary.BigEndian.Uint16([]byte(t[1:]))}
 }
 
-// target returns the Target of the flows that ended at a door. A loop leads nowhere.
-func (f *Forwarding) target(at Door) Target {
-	var passed []Door
+// target returns the Target of the flows that ended at an endpoint. A loop leads nowhere.
+func (f *Forwarding) target(at Endpoint) Target {
+	var passed []Endpoint
 	for {
 		next, routed, sole := f.onward(at)
 		if !sole {
@@ -69,18 +69,20 @@ func (f *Forwarding) target(at Door) Target {
 			return newTarget(passed, at, at.Port != 0 && !routed)
 		}
 		passed, at = append(passed, at), next
-		if slices.ContainsFunc(passed, func(d Door) bool { return d.listener() == at.listener() }) {
+		if slices.ContainsFunc(passed, func(d Endpoint) bool { return d.listener() == at.listener() }) {
 			return Arrived
 		}
 	}
 }
 
-// unrouted returns the door of a middlebox from which no route leads on, but only its own hops if it is a
-// proxy. It is the same for every port of a scan. A gateway's door with no port is one whose front's route names none.
-func (d Door) unrouted() Door { return Door{Party: hop.NewParty(d.Party.Service(), hop.Proxy)} }
+// unrouted returns the endpoint of a middlebox from which no route leads on, but only its own hops if it is a
+// proxy. It is the same for every port of a scan. A gateway's endpoint with no port is one whose virtual IP's route names none.
+func (d Endpoint) unrouted() Endpoint {
+	return Endpoint{Party: hop.NewParty(d.Party.Service(), hop.Proxy)}
+}
 
-// onward returns a way on from a door if there is any, and whether it is the only one of the whole window.
-func (f *Forwarding) onward(at Door) (next Door, routed, sole bool) {
+// onward returns a way on from an endpoint if there is any, and whether it is the only one of the whole window.
+func (f *Forwarding) onward(at Endpoint) (next Endpoint, routed, sole bool) {
 	s := at.Party.Service()
 	if at.Party.Middlebox() {
 		if m, ok := f.next(at, &f.met); ok {
@@ -88,10 +90,10 @@ func (f *Forwarding) onward(at Door) (next Door, routed, sole bool) {
 		}
 	} else if at.Port != 0 && f.Leases != nil && f.Routes.roleOf(s) == hop.Plain {
 		if routes, _ := f.Leases.RoutesIn(s, at.Port, f.Window); len(routes) > 0 {
-			return Door{hop.NewParty(routes[0].Backend, f.Routes.roleOf(routes[0].Backend)), routes[0].BackendPort}, true, len(routes) == 1 && !routes[0].Partial
+			return Endpoint{hop.NewParty(routes[0].Backend, f.Routes.roleOf(routes[0].Backend)), routes[0].BackendPort}, true, len(routes) == 1 && !routes[0].Partial
 		}
 	}
-	return Door{}, false, false
+	return Endpoint{}, false, false
 }
 
 // target returns the path's Target. History from before release 0.5.0 has none, and so shows no way on.
@@ -100,9 +102,9 @@ func (p Path) target() Target {
 	case p.Target != "":
 		return p.Target
 	case p.Via == "" && p.Entry.KeepsPort():
-		return newTarget(nil, Door{p.Entry, p.Port}, false)
+		return newTarget(nil, Endpoint{p.Entry, p.Port}, false)
 	case p.Unresolved:
-		return newTarget(nil, Door{Party: hop.NewParty(p.Callee, hop.Proxy)}, false)
+		return newTarget(nil, Endpoint{Party: hop.NewParty(p.Callee, hop.Proxy)}, false)
 	}
 	return PortUnknown
 }

@@ -116,6 +116,18 @@ func (e *entry) sum(t *hop.Total, span Span, excess []byte, from, to hop.Window)
 	}
 }
 
+// minute sets counts to those of each window of a minute's row.
+func (e *entry) minute(counts *[Minute]hop.Count, excess []byte) {
+	for m := range e.cells {
+		var over [Minute]uint64
+		c := &e.cells[m]
+		packed.ReadBits(over[:], excess, uint(c[placeAt]), uint(c[widthAt]))
+		for w := range counts {
+			*counts[w].Measure(m) = int64(c[leastAt] + over[w])
+		}
+	}
+}
+
 // Entries are a table. Its first column is the rise of the key's major number, and its second
 // the minor number, or that one's rise if the first is zero. The cells' numbers follow.
 const keyColumns = 2

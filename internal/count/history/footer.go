@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/packed"
@@ -158,13 +159,12 @@ func (f *footer) parsePaths(r *packed.Reader, v byte) {
 				p.Target, p.Kind = collapse.Target(r.Text()), hop.Kind(r.Byte())
 				p.Kind, p.Parked = p.Kind&^parkedFlag, p.Kind&parkedFlag != 0
 			}
-			for j := range p.Via.Len() {
-				f.passed.Add(p.Via.At(j))
-			}
 		}
 		r.Failed = r.Failed || p.Callee > maxNumber || !p.Kind.Known()
 		f.add(p)
 	}
+	ways := f.ways
+	f.meeting = sync.OnceValue(func() map[hop.ServiceID][]int32 { return indexWays(ways) })
 }
 
 // read returns the extent's verified bytes, in buf's memory.

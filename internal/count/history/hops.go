@@ -11,15 +11,21 @@ import (
 // SampleRows is how many rows each key of SampleHops stands for.
 const SampleRows = 8 * blockRows
 
-// SampleHops appends keys that are spread like the rows of the files of [from, to), and
-// returns the totals there. It reads only footers.
-func (s *Store) SampleHops(dst []hop.Key, c *Catalog, from, to hop.Window) ([]hop.Key, Totals, error) {
+// SampleHops appends keys that are spread like the rows of the files of [from, to), and returns the totals
+// there. It reads only footers, and may leave out the keys beyond a range.
+func (s *Store) SampleHops(dst []hop.Key, c *Catalog, keys collapse.KeyRange, from, to hop.Window) ([]hop.Key, Totals, error) {
 	var totals Totals
-	err := s.eachIn(c, from, to, func(r *reader) error {
+	err := s.eachIn(c, keys != collapse.AllKeys, from, to, func(r *reader) error {
 		r.addTotals(&totals, from, to)
+		ranges := r.entered(keys)
 		for i := 0; i < len(r.byCallee); i += SampleRows / blockRows {
-			target, caller := splitKey(r.byCallee[i].first)
-			dst = append(dst, r.path(target, &r.way).Hop(hop.Party(caller)))
+			first := r.byCallee[i].first
+			for len(ranges) > 0 && ranges[0].Last < first {
+				ranges = ranges[1:]
+			}
+			if target, caller := splitKey(first); len(ranges) > 0 && ranges[0].First <= first {
+				dst = append(dst, r.path(target, &r.way).Hop(hop.Party(caller)))
+			}
 		}
 		return nil
 	})
@@ -29,17 +35,20 @@ func (s *Store) SampleHops(dst []hop.Key, c *Catalog, from, to hop.Window) ([]ho
 // VisitHops passes on, for each file of [from, to), its hops in a range that are from a
 // caller, which may be Any. They are uncollapsed, and use may keep them.
 func (s *Store) VisitHops(c *Catalog, caller hop.ServiceID, keys collapse.KeyRange, from, to hop.Window, use func(collapse.Hops)) error {
-	return s.eachIn(c, from, to, func(r *reader) error {
+	return s.eachIn(c, caller != collapse.Any || keys.First.Callee().Service() == keys.Last.Callee().Service(), from, to, func(r *reader) error {
 		rows := r.hops[:0]
 		var path collapse.Path
 		known := -1 // The target whose path that is.
-		err := r.visitRows(caller, collapse.Group{}, func() []collapse.KeyRange { return r.entered(keys) }, from, to,
-			func(target uint32, caller hop.Party, total *hop.Total) {
+		err := r.visitRows(caller, collapse.Group{}, func() []collapse.KeyRange { return r.entered(keys) },
+			func(target uint32, caller hop.Party, e *entry, excess []byte) {
 				if known != int(target) {
 					known, path = int(target), r.path(target, &r.way)
 				}
 				if k := path.Hop(caller); path.Kind == hop.Flow && keys.First <= k && k <= keys.Last {
-					rows = append(rows, hop.Row{Key: k, Count: total.Count})
+					r.total = hop.Total{}
+					if e.sum(&r.total, r.span, excess, from, to); r.total.Flows > 0 {
+						rows = append(rows, hop.Row{Key: k, Count: r.total.Count})
+					}
 				}
 			})
 		if r.hops = rows; err == nil {
@@ -68,10 +77,10 @@ func sumByKey(rows []hop.Row) []hop.Row {
 	return summed
 }
 
-func (s *Store) eachIn(c *Catalog, from, to hop.Window, use func(*reader) error) error {
+func (s *Store) eachIn(c *Catalog, few bool, from, to hop.Window, use func(*reader) error) error {
 	spans, err := c.cover(from, to)
-	if err != nil {
-		return err
+	for i := 0; i < len(spans) && err == nil; i++ {
+		err = s.readRows(c, spans[i], few, use)
 	}
-	return s.each(spans, use)
+	return err
 }

@@ -23,12 +23,11 @@ import (
 // 200 KB. The least recently used goes first.
 const cachedFooters = 40
 
-// The newest minutes are read by nearly every question, a block or two from each, and
-// opening a file costs more than decoding those. So their rows by callee stay in memory,
-// at about 400 KB a minute. The last 5 minutes have up to 4 that are sealed.
+// The newest minutes are read by nearly every question, a block or two from each, and opening a file costs more
+// than decoding those. So their rows stay in memory, at about 700 KB a minute. The last 10 minutes have up to 9 that are sealed.
 const (
-	heldMinutes  = 5
-	maxHeldBytes = 4 << 20 // For one minute.
+	heldMinutes  = 9
+	maxHeldBytes = 2 << 20 // For one minute.
 )
 
 // A FileError says which file could not be read, so that it can be repaired.
@@ -53,10 +52,10 @@ type Store struct {
 // readers serve all stores, so that a question's shards work in memory that the first has warmed.
 var readers = sync.Pool{New: func() any { return new(reader) }}
 
-// A heldFile is a file's footer, and the blocks by callee that it starts with.
+// A heldFile is a file's footer, and the blocks that it starts with.
 type heldFile struct {
 	footer
-	byCallee bytes.Reader
+	blocks bytes.Reader
 }
 
 // NewStore returns the store in dir.
@@ -86,44 +85,67 @@ func (s *Store) Sum(dst *collapse.Sum, c *Catalog, filter collapse.Filter, from,
 	if err != nil {
 		return totals, err
 	}
-	add := func(r *reader) error {
-		r.addTotals(&totals, from, to)
-		return r.addRows(dst, filter, from, to)
-	}
-	oneCallee := filter.Caller == collapse.Any && (filter.Callee != collapse.Any || filter.Callees.Few() && !filter.Callers.Narrows())
-	for i, span := range spans {
-		if oneCallee && span.Length == Minute && span.Start >= c.Sealed-heldMinutes*Minute {
-			err = s.readHeld(span, add)
-		} else {
-			err = s.each(spans[i:i+1], add)
-		}
-		if err != nil || dst.GivenUp() {
-			break
-		}
+	for i := 0; i < len(spans) && err == nil && !dst.GivenUp(); i++ {
+		err = s.readRows(c, spans[i], filter.Narrow(), func(r *reader) error {
+			r.addTotals(&totals, from, to)
+			return r.addRows(dst, filter, from, to)
+		})
 	}
 	return totals, err
+}
+
+// A MinuteRow has a caller's count on a path in each window from Start on.
+type MinuteRow struct {
+	Path   collapse.Path
+	Caller hop.Party
+	Start  hop.Window
+	Counts [Minute]hop.Count
+}
+
+// VisitMinutes is Sum for a reader that needs each window apart, so from must not be before c.Fine. A row
+// may have windows outside [from, to). It is good until use returns.
+func (s *Store) VisitMinutes(c *Catalog, filter collapse.Filter, from, to hop.Window, use func(*MinuteRow)) (totals Totals, err error) {
+	var row MinuteRow
+	for _, span := range c.appendCover(nil, 0, from, to) {
+		err := s.readRows(c, span, filter.Narrow(), func(r *reader) error {
+			r.addTotals(&totals, from, to)
+			row.Start = span.Start
+			return r.visitMatching(filter, func(p collapse.Path) { row.Path = p }, func(caller hop.Party, e *entry, excess []byte) {
+				row.Caller = caller
+				e.minute(&row.Counts, excess)
+				use(&row)
+			})
+		})
+		if err != nil {
+			return totals, err
+		}
+	}
+	return totals, nil
 }
 
 func (s *Store) heldAt(span Span) *atomic.Pointer[heldFile] {
 	return &s.held[uint64(span.Start/Minute)%heldMinutes]
 }
 
-// readHeld lets use read a file's blocks by callee, from memory if they fit.
-func (s *Store) readHeld(span Span, use func(*reader) error) error {
+// readRows lets use read a file's blocks, from memory if it wants few of a minute that is held.
+func (s *Store) readRows(c *Catalog, span Span, few bool, use func(*reader) error) error {
+	if !few || span.Length != Minute || span.Start < c.Sealed-heldMinutes*Minute {
+		return s.each([]Span{span}, use)
+	}
 	if h := s.heldAt(span).Load(); h != nil && h.span == span {
-		if err := withReader(&h.footer, &h.byCallee, use); err != nil {
+		if err := withReader(&h.footer, &h.blocks, use); err != nil {
 			return s.failed(span, err)
 		}
 		return nil
 	}
 	return s.each([]Span{span}, func(r *reader) error {
-		if len(r.byCaller) > 0 && r.byCaller[0].offset <= maxHeldBytes {
-			data := make([]byte, r.byCaller[0].offset)
+		if r.evidence.offset <= maxHeldBytes {
+			data := make([]byte, r.evidence.offset)
 			if err := readAt(r.file, data, 0); err != nil {
 				return err
 			}
 			h := &heldFile{*r.footer, *bytes.NewReader(data)}
-			r.file = &h.byCallee
+			r.file = &h.blocks
 			s.heldAt(span).Store(h)
 		}
 		return use(r)

@@ -11,13 +11,15 @@ import (
 func (s *Store) UntargetedBefore(c *Catalog) (before hop.Window, err error) {
 	spans := c.appendCover(nil, levelOf(Span{Length: Hour}), c.Start, c.Fine)
 	for _, span := range c.appendCover(spans, levelOf(Span{Length: Minute}), c.Fine, c.Sealed) {
-		var ways []way
+		var ways []portRun
 		if err := s.read(span, false, func(r *reader) error { ways = r.ways; return nil }); err != nil {
 			return 0, &FileError{span, err}
 		}
-		if slices.ContainsFunc(ways, func(w way) bool { return w.Entry.KeepsPort() && !w.Kind.Logged() && !w.Kind.ByPort() && w.Target == "" }) {
+		if slices.ContainsFunc(ways, func(w portRun) bool {
+			return w.Entry.KeepsPort() && !w.Kind.Logged() && !w.Kind.ByPort() && w.Target == ""
+		}) {
 			before = span.End()
-		} else if slices.ContainsFunc(ways, func(w way) bool { return w.Target != "" }) {
+		} else if slices.ContainsFunc(ways, func(w portRun) bool { return w.Target != "" }) {
 			break
 		}
 	}

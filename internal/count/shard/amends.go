@@ -7,8 +7,8 @@ import (
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
-// amends are signed changes to a pile's rows, which are summed only where a reader looks.
-// Versions of a pile share the lists, so none is ever changed.
+// amends are signed changes to a segment's rows, which are summed only where a reader looks.
+// Versions of a segment share the lists, so none is ever changed.
 type amends []collapse.Hops
 
 // with adds a change, in place. Each list is left over twice as long as the next, so there
@@ -24,36 +24,45 @@ func (a amends) with(change collapse.Hops) amends {
 	return append(a[:n], change)
 }
 
-// in returns the sum of the changes in a range. The last lists are usually the shortest.
-func (a amends) in(keys collapse.KeyRange) (sum collapse.Hops) {
+// in returns the sum of the changes in a range.
+func (a amends) in(keys collapse.KeyRange) collapse.Hops { return a.sumIn(keys, new([2]collapse.Hops)) }
+
+// sumIn is in, perhaps in spare's memory. The last lists are usually the shortest.
+func (a amends) sumIn(keys collapse.KeyRange, spare *[2]collapse.Hops) (sum collapse.Hops) {
 	for _, change := range slices.Backward(a) {
 		switch within := change.In(keys); {
 		case sum.Len() == 0:
 			sum = within
 		case within.Len() > 0:
-			sum = collapse.Hops{}.AppendSum(sum, within)
+			sum = spare[0].Slice(0, 0).AppendSum(sum, within)
+			spare[0], spare[1] = spare[1], sum
 		}
 	}
 	return sum
 }
 
-// sums holds the memory that visit adds up in.
-var sums = sync.Pool{New: func() any { return new(collapse.Hops) }}
+// A sumSpace is the memory that visit adds up in.
+type sumSpace struct {
+	changes [2]collapse.Hops
+	rows    collapse.Hops
+}
+
+var sums = sync.Pool{New: func() any { return new(sumSpace) }}
 
 // visit passes on the amended rows of a range, given its rows. It works in pieces, so that
 // it copies little. They are good until use returns.
 func (a amends) visit(keys collapse.KeyRange, rows collapse.Hops, use func(collapse.Hops)) {
 	const pieceRows = 1024
-	if change := a.in(keys); change.Len() > 0 {
-		sum := sums.Get().(*collapse.Hops)
-		defer sums.Put(sum)
-		for change.Len() > 0 {
+	if len(a) > 0 {
+		space := sums.Get().(*sumSpace)
+		defer sums.Put(space)
+		for change := a.sumIn(keys, &space.changes); change.Len() > 0; {
 			n, changed := min(rows.Len(), pieceRows), change.Len()
 			if n < rows.Len() {
 				changed = collapse.KeyRange{Last: rows.Keys[n] - 1}.Leading(change.Keys)
 			}
-			*sum = amended(*sum, rows.Slice(0, n), change.Slice(0, changed))
-			use(*sum)
+			space.rows = amended(space.rows, rows.Slice(0, n), change.Slice(0, changed))
+			use(space.rows)
 			rows, change = rows.Slice(n, rows.Len()), change.Slice(changed, change.Len())
 		}
 	}

@@ -119,7 +119,7 @@ func (k *kestrel) poisson(mean float64) (n int64) {
 
 func (k *kestrel) start(b *testing.B) *testReplica {
 	r := startReplica(openEnv(b), k.fakeControl, Config{Shards: kestrelShards})
-	b.Cleanup(func() { r.onLane(r.Close) })
+	b.Cleanup(func() { r.onExecutor(r.Close) })
 	return r
 }
 
@@ -129,9 +129,9 @@ func (k *kestrel) play(r *testReplica, windows, settled, final hop.Window) {
 		step := hop.Step{Number: uint64(w + 1), Deltas: []hop.Delta{{Window: day + w, Rows: k.rows(1)}}}
 		step.Settled, step.Closed = (day + min(w+1, settled)).Start(), (day + min(w+1, final)).Start()
 		k.publish(step.Settled.Window(), step.Closed.Window())
-		r.onLane(func() { r.apply(step) })
+		r.onExecutor(func() { r.apply(step) })
 		for busy := true; busy; time.Sleep(100 * time.Microsecond) {
-			r.onLane(func() { r.keep(); busy = r.busy })
+			r.onExecutor(func() { r.keep(); busy = r.busy })
 		}
 	}
 }
@@ -151,7 +151,7 @@ func BenchmarkApply(b *testing.B) {
 		encoded[i] = (&hop.Step{Number: uint64(i + 1), Deltas: []hop.Delta{{Window: day, Rows: deltas[i]}}}).Append(nil)
 	}
 	r := k.start(b)
-	r.onLane(func() {
+	r.onExecutor(func() {
 		for b.Loop() {
 			r.state.Store(r.newState())
 			for _, step := range encoded {
@@ -180,7 +180,7 @@ func BenchmarkLateLeases(b *testing.B) {
 	const windows = 10
 	k := newKestrel(b)
 	r := startReplica(openEnv(b), k.fakeControl, Config{Shards: kestrelShards, ResidentRows: windows * kestrelHops / 3})
-	b.Cleanup(func() { r.onLane(r.Close) })
+	b.Cleanup(func() { r.onExecutor(r.Close) })
 	k.play(r, windows, 0, 0)
 	var deltas []hop.Delta
 	rows := 0
@@ -189,7 +189,7 @@ func BenchmarkLateLeases(b *testing.B) {
 		rows += len(deltas[w].Rows)
 	}
 	encoded, step := hop.AppendDeltas(nil, deltas), hop.Step{Number: windows}
-	r.onLane(func() {
+	r.onExecutor(func() {
 		for b.Loop() {
 			step.Number++
 			r.Apply(0, append(step.AppendHeader(nil), encoded...))
@@ -240,7 +240,7 @@ func BenchmarkHeldOpenSnapshot(b *testing.B) {
 	held := liveHeap() - before
 	save := func(w io.Writer) error {
 		var snapshot replica.Snapshot
-		r.onLane(func() { snapshot = r.Snapshot() })
+		r.onExecutor(func() { snapshot = r.Snapshot() })
 		return snapshot.Write(w)
 	}
 	b.Run("save", func(b *testing.B) {
@@ -254,7 +254,7 @@ func BenchmarkHeldOpenSnapshot(b *testing.B) {
 		must(0, save(&saved))
 		other, before := k.start(b), liveHeap()
 		for b.Loop() {
-			other.onLane(func() { must(0, other.Restore(bytes.NewReader(saved.Bytes()))) })
+			other.onExecutor(func() { must(0, other.Restore(bytes.NewReader(saved.Bytes()))) })
 		}
 		b.ReportMetric(liveHeap()-before, "heap-MB")
 		b.ReportMetric(float64(saved.Len())/1e6, "snapshot-MB")
@@ -323,7 +323,7 @@ func BenchmarkThirtyDays(b *testing.B) {
 	end := day + 30*history.Day + 23*history.Hour
 	k.publish(end, end)
 	kept := RetentionOf(k.view.Load())
-	view := k.view.Swap(nil) // Keep the keeper out of it.
+	view := k.view.Swap(nil) // Keep the compactor out of it.
 	catalog := &history.Catalog{Start: kept.Start, Fine: kept.Fine - history.Hour}
 	for level, length := range history.Lengths {
 		var size int64
@@ -335,7 +335,7 @@ func BenchmarkThirtyDays(b *testing.B) {
 		}
 		b.Logf("%d files of %d windows: %.2f GB over all shards", len(catalog.Levels[level]), length, float64(size)*kestrelShards/1e9)
 	}
-	r.onLane(func() {
+	r.onExecutor(func() {
 		r.state.Load().setCatalog(catalog)
 		r.busy = true
 	})

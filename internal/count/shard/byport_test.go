@@ -78,6 +78,29 @@ func TestAScanKeepsItsBusiestPortsFromOpenWindowsToFiles(t *testing.T) {
 	}
 }
 
+func TestAScanOfARangeKeepsItsBusiestIPsAndNamesNoCaller(t *testing.T) {
+	s := newScenario(t, Config{ResidentRows: 1000})
+	swept, want := hopCounts{}, map[portRow]hop.Count{}
+	for ip := range hop.IPHash(5 * maxCalleeIPs) {
+		k := hop.IPKey(ip, plain(checkout), 80)
+		if swept[k] = (hop.Count{Flows: 1 + int64(ip%5/4)}); ip%5 == 4 {
+			want[portRow{hop.FailedAt, k}] = swept[k]
+		}
+	}
+	s.step(hop.Delta{Window: day, Rows: countedRows(hopCounts{direct(cart, checkout): failed(9)})}, hop.Delta{Window: day, Kind: hop.FailedAt, Rows: countedRows(swept)})
+	for _, state := range []string{"open", "sealed"} {
+		if got := s.byPort(s.a, day, nil); !maps.Equal(got, want) {
+			t.Errorf("%s: got %d rows, want %d, or others", state, len(got), len(want))
+		}
+		q := callersOf(Any, day, day+1)
+		q.Caller = 104 // It is also the hash of an IP that is kept.
+		if part := must(s.a.Read(q)); len(part.Edges) > 0 {
+			t.Errorf("%s: an IP is a caller: %+v", state, part.Edges)
+		}
+		s.advance(day+history.Hour, day+history.Hour)
+	}
+}
+
 func TestRowsByPortAreReadAtTheCutOfTheMoves(t *testing.T) {
 	s := newScenario(t, Config{})
 	ghost, owner := hop.PortKey(plain(cart), plain(checkout), 80), hop.PortKey(plain(search), plain(checkout), 80)

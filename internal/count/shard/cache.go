@@ -37,27 +37,27 @@ type digest struct {
 	// For a look-back, in place of the table.
 	pairs, relayers []Sighting
 	links           []Link // For the whole graph. The table then has only the ways through middleboxes.
-	habits          *collapse.Habits
+	recentBackends  *collapse.RecentBackends
 	hops            []hop.Key
 }
 
 func (d *digest) bytes() int {
-	const entry, path, row, seen, link, habit = 400, 48, 64, 40, 64, 16
+	const entry, path, row, seen, link, recentBackend = 400, 48, 64, 40, 64, 16
 	return entry + path*len(d.table.Paths) + row*len(d.table.Rows) + seen*(len(d.pairs)+len(d.relayers)) + link*len(d.links) +
-		habit*d.habits.Len() + 8*len(d.hops)
+		recentBackend*d.recentBackends.Len() + 8*len(d.hops)
 }
 
 // A digestKey holds all that a digest depends on, so none is ever out of date, unless it is lagging.
 type digestKey struct {
 	of     digestKind
 	filter collapse.Filter
-	stretch
+	windowInterval
 	// Final windows never change. For others, stamp names their versions.
 	stamp uint64
-	// How open windows are followed changes with the routes and with the proxies' habits.
-	routes *lease.Routes
-	habits *collapse.Habits
-	// sealed is where the piles start, if the stretch has both those and files.
+	// How open windows are followed changes with the routes and with the proxies' recent backends.
+	routes         *lease.Routes
+	recentBackends *collapse.RecentBackends
+	// sealed is where the segments start, if the stretch has both those and files.
 	sealed hop.Window
 	// Windows in doubt also depend on where the drafts start, and on who is passed over.
 	exact, fixed hop.Window
@@ -68,7 +68,7 @@ type digestKey struct {
 
 // filesKey names what is read from the files of [from, to). Those that are drafts will be replaced.
 func (r *reading) filesKey(of digestKind, from, to hop.Window) digestKey {
-	return digestKey{of: of, stretch: stretch{from, to, true, true}, exact: max(from, min(to, r.catalog.ExactBefore()))}
+	return digestKey{of: of, windowInterval: windowInterval{from, to, true, true}, exact: max(from, min(to, r.catalog.ExactBefore()))}
 }
 
 type digestKind uint8
@@ -77,7 +77,7 @@ const (
 	ofRows digestKind = iota
 	ofSightings
 	ofRelayers
-	ofHabits
+	ofRecentBackends
 	ofLateRows
 	ofLinks
 	ofAsideSightings
@@ -85,9 +85,11 @@ const (
 
 type cache struct {
 	limit int
-	// habits are those that were last asked for. Every question needs them, and most the same.
-	habits atomic.Pointer[keyedHabits]
-	lent   atomic.Pointer[lentHabits]
+	// recentBackends are those that were last asked for. Every question needs them, and most the same.
+	recentBackends atomic.Pointer[keyedRecentBackends]
+	lent           atomic.Pointer[lentRecentBackends]
+	// links is how many the last whole graph had, and directLinks how many its open windows had.
+	links, directLinks atomic.Int64
 
 	mu      sync.Mutex
 	digests *simplelru.LRU[digestKey, *cached]
@@ -95,9 +97,9 @@ type cache struct {
 	ticks   int
 }
 
-type keyedHabits struct {
-	key    digestKey
-	habits *collapse.Habits
+type keyedRecentBackends struct {
+	key            digestKey
+	recentBackends *collapse.RecentBackends
 }
 
 type cached struct {

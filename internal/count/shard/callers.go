@@ -47,26 +47,31 @@ func (x *callerIndex) buckets(keys []hop.Key) *callerBuckets {
 		return nil
 	}
 	if x.built.Load() == nil && x.scans.Add(1) == indexAfter {
-		x.built.Store(bucketCallers(keys))
+		x.built.Store(bucketCallers(keys, func(k *hop.Key) hop.ServiceID { return k.Caller().Service() }))
 	}
 	return x.built.Load()
 }
 
-func bucketCallers(keys []hop.Key) *callerBuckets {
-	n := 1 << bits.Len(uint(len(keys)/bucketRows/2))
-	mask, next, places := hop.ServiceID(n-1), make([]uint32, n+2), make([]uint32, len(keys))
-	for _, k := range keys {
-		next[k.Caller().Service()&mask+2]++
+func bucketCallers[Row any](rows []Row, caller func(*Row) hop.ServiceID) *callerBuckets {
+	n := 1 << bits.Len(uint(len(rows)/bucketRows/2))
+	mask, next, places := hop.ServiceID(n-1), make([]uint32, n+2), make([]uint32, len(rows))
+	for i := range rows {
+		next[caller(&rows[i])&mask+2]++
 	}
 	for i := range n {
 		next[i+2] += next[i+1]
 	}
-	for i, k := range keys {
-		at := &next[k.Caller().Service()&mask+1]
+	for i := range rows {
+		at := &next[caller(&rows[i])&mask+1]
 		places[*at] = uint32(i)
 		*at++
 	}
 	return &callerBuckets{next, places, mask}
+}
+
+// of returns the places of a caller's rows, and of some others.
+func (b *callerBuckets) of(caller hop.ServiceID) []uint32 {
+	return b.places[b.starts[caller&b.mask]:b.starts[caller&b.mask+1]]
 }
 
 // A pickSpace is the memory that one caller's rows are gathered in.
@@ -100,7 +105,7 @@ func (t *tally) visitCaller(caller hop.ServiceID, space *pickSpace, use func(col
 	if b := t.callers.buckets(t.rows.Keys); b == nil {
 		appendCaller(&space.rows, &t.rows, caller)
 	} else {
-		for _, at := range b.places[b.starts[caller&b.mask]:b.starts[caller&b.mask+1]] {
+		for _, at := range b.of(caller) {
 			if t.rows.Keys[at].Caller().Service() == caller {
 				appendHop(&space.rows, &t.rows, int(at))
 			}

@@ -13,7 +13,7 @@ func TestEveryVersionOfAWindowGivesACallerItsOwnRows(t *testing.T) {
 	const services = 100
 	s, random, truth := newScenario(t, Config{}), rand.New(rand.NewPCG(1, 2)), hopCounts{}
 	indexed := 0
-	check := func(p *pile, all []hop.Row) {
+	check := func(p *segment, all []hop.Row) {
 		for range random.IntN(2 * indexAfter) {
 			caller, got := hop.ServiceID(random.IntN(2*services)), []hop.Row(nil)
 			p.visitCaller(caller, new(pickSpace), func(rows collapse.Hops) { got = rows.AppendRows(got) })

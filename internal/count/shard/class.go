@@ -7,17 +7,18 @@ import (
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
-// A class says which list of piles a delta adds to. The zero class has the flows that came in time.
+// A class says which list of segments a delta adds to. The zero class has the flows that came in time.
 type class struct {
 	Kind  hop.Kind
 	Late  bool
 	Via   hop.Party
 	Shelf hop.Shelf `cbor:",omitempty"`
+	Grade hop.Grade `cbor:",omitempty"`
 }
 
 var lateFlows = class{Late: true}
 
-func classOf(d hop.Delta) class { return class{d.Kind, d.Late, d.Via, d.Shelf} }
+func classOf(d hop.Delta) class { return class{d.Kind, d.Late, d.Via, d.Shelf, d.Grade} }
 
 // cutAt returns where the class's windows end in a snapshot that is cut at end. Late rows are never cut.
 func (c class) cutAt(end hop.Window) hop.Window {
@@ -27,34 +28,44 @@ func (c class) cutAt(end hop.Window) hop.Window {
 	return end
 }
 
-// classPiles are the piles of one class.
-type classPiles struct {
+// classSegments are the segments of one class.
+type classSegments struct {
 	class
-	piles
+	segments
 }
 
-// classes has the piles of several classes, each class once.
-type classes []classPiles
+// classes has the segments of several classes, each class once.
+type classes []classSegments
 
 // of returns the list of a class, which it adds if it must. The pointer is good until the next call.
-func (cs *classes) of(c class) *piles {
+func (cs *classes) of(c class) *segments {
 	for i := range *cs {
 		if list := &(*cs)[i]; list.class == c {
-			return &list.piles
+			return &list.segments
 		}
 	}
-	*cs = append(*cs, classPiles{class: c})
-	return &(*cs)[len(*cs)-1].piles
+	*cs = append(*cs, classSegments{class: c})
+	return &(*cs)[len(*cs)-1].segments
 }
 
-// pin is piles.pin for the windows [from, to) of each class that has any, and may bear on some records.
+// find returns the segments of a class, if it has any.
+func (cs classes) find(c class) segments {
+	for _, list := range cs {
+		if list.class == c {
+			return list.segments
+		}
+	}
+	return nil
+}
+
+// pin is segments.pin for the windows [from, to) of each class that has any, and may bear on some records.
 func (cs classes) pin(of collapse.Records, from, to hop.Window) (pinned classes) {
 	for _, list := range cs {
 		if of != collapse.AllRecords && (of.Logged() != list.Kind.Logged() || list.Kind.ByPort() && of != collapse.ByPort) {
 			continue
 		}
 		if within := list.in(from, to); len(within) > 0 {
-			pinned = append(pinned, classPiles{list.class, within.pin()})
+			pinned = append(pinned, classSegments{list.class, within.pin()})
 		}
 	}
 	return pinned
@@ -66,7 +77,7 @@ func (cs classes) release() {
 	}
 }
 
-// stamp is piles.stamp for the windows [from, to) of the classes that are late, or of the others.
+// stamp is segments.stamp for the windows [from, to) of the classes that are late, or of the others.
 func (cs classes) stamp(late bool, from, to hop.Window) (newest uint64) {
 	for _, list := range cs {
 		if list.Late == late {
@@ -79,8 +90,8 @@ func (cs classes) stamp(late bool, from, to hop.Window) (newest uint64) {
 // lateEnd returns the window after the last that has late rows, or 0.
 func (cs classes) lateEnd() (end hop.Window) {
 	for _, list := range cs {
-		if n := len(list.piles); list.Late && n > 0 {
-			end = max(end, list.piles[n-1].last()+1)
+		if n := len(list.segments); list.Late && n > 0 {
+			end = max(end, list.segments[n-1].last()+1)
 		}
 	}
 	return end
@@ -90,15 +101,15 @@ func (cs classes) lateEnd() (end hop.Window) {
 func (cs classes) firstToSeal(from hop.Window) hop.Window {
 	first := allWindows
 	for _, list := range cs {
-		if rest := list.piles[list.search(from):]; !list.Late && len(rest) > 0 {
+		if rest := list.segments[list.search(from):]; !list.Late && len(rest) > 0 {
 			first = min(first, max(from, rest[0].window))
 		}
 	}
 	return first
 }
 
-// piles returns the list of a class. The pointer is good until the next call.
-func (s *state) piles(c class) *piles {
+// segments returns the list of a class. The pointer is good until the next call.
+func (s *state) segments(c class) *segments {
 	switch c {
 	case class{}:
 		return &s.live
@@ -112,21 +123,21 @@ func (s *state) piles(c class) *piles {
 }
 
 // lists yields the list of every class.
-func (s *state) lists() iter.Seq2[class, *piles] {
-	return func(yield func(class, *piles) bool) {
+func (s *state) lists() iter.Seq2[class, *segments] {
+	return func(yield func(class, *segments) bool) {
 		more := yield(class{}, &s.live) && yield(lateFlows, &s.late)
 		for _, others := range [...]classes{s.uncounted, s.aside} {
 			for i := 0; more && i < len(others); i++ {
-				more = yield(others[i].class, &others[i].piles)
+				more = yield(others[i].class, &others[i].segments)
 			}
 		}
 	}
 }
 
-// pinLocked pins what a snapshot needs: the late piles, and the others before end.
+// pinLocked pins what a snapshot needs: the late segments, and the others before end.
 func (s *state) pinLocked(end hop.Window) (all classes) {
 	for c, list := range s.lists() {
-		all = append(all, classPiles{c, list.in(0, c.cutAt(end)).pin()})
+		all = append(all, classSegments{c, list.in(0, c.cutAt(end)).pin()})
 	}
 	return all
 }

@@ -16,10 +16,10 @@ func openEnv(tb testing.TB) platform.Env {
 	return env
 }
 
-// onLane runs f on the group's lane of a real environment, and waits for it.
-func (r *testReplica) onLane(f func()) {
+// onExecutor runs f on the group's executor of a real environment, and waits for it.
+func (r *testReplica) onExecutor(f func()) {
 	done := make(chan struct{})
-	r.lane.Do(func() {
+	r.executor.Do(func() {
 		defer close(done)
 		f()
 	})
@@ -61,7 +61,7 @@ func TestReadersNeverSeeHalfACorrection(t *testing.T) {
 				}
 			}
 			step = hop.Step{Number: step.Number + 1, Settled: w.Start(), Closed: w.Start(), Deltas: []hop.Delta{{Window: w, Rows: sortedRows(change)}}}
-			r.onLane(func() {
+			r.onExecutor(func() {
 				r.apply(step)
 				r.keep()
 			})
@@ -70,5 +70,5 @@ func TestReadersNeverSeeHalfACorrection(t *testing.T) {
 	}
 	stop.Store(true)
 	readers.Wait()
-	r.onLane(r.Close)
+	r.onExecutor(r.Close)
 }

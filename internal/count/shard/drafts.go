@@ -22,7 +22,7 @@ import (
 //     been had nothing been parked.
 
 // stowedWindows is how many sealed windows a shelf has in memory before the small ones are packed.
-const stowedWindows = 2 * crateWindows
+const stowedWindows = 2 * spillFileWindows
 
 // published are the watermarks that a replica's answers may claim.
 type published struct{ settled, final hop.Window }
@@ -77,24 +77,24 @@ func (s *state) foldResolved(end hop.Window) error {
 	defer s.mu.Unlock()
 	for i := range s.aside {
 		list := &s.aside[i]
-		for len(list.piles) > 0 && list.piles[0].window < end {
-			if list.piles[0].crate != nil {
-				if err := s.uncrateLocked(&list.piles, 0); err != nil {
+		for len(list.segments) > 0 && list.segments[0].window < end {
+			if list.segments[0].spillFile != nil {
+				if err := s.uncrateLocked(&list.segments, 0); err != nil {
 					return err
 				}
 				continue
 			}
-			if err := s.takeLocked(list.class, list.piles[0]); err != nil {
+			if err := s.takeLocked(list.class, list.segments[0]); err != nil {
 				return err
 			}
-			s.dropLocked(&list.piles, list.piles[0].window+1).release()
+			s.dropLocked(&list.segments, list.segments[0].window+1).release()
 		}
 	}
 	return nil
 }
 
-// takeLocked adds a resolved window's pile from another shelf to the main one.
-func (s *state) takeLocked(c class, p *pile) error {
+// takeLocked adds a resolved window's segment from another shelf to the main one.
+func (s *state) takeLocked(c class, p *segment) error {
 	rows, err := p.load(counts{})
 	if err != nil || len(rows.rows)+len(rows.proxied) == 0 {
 		return err
@@ -156,7 +156,7 @@ func (cs classes) length(from, to hop.Window) (rows int) {
 // reseal writes the final file of a resolved minute, from its draft if it has one, and from its other shelves.
 func (m *Machine) reseal(minute, draft history.Span, drafted bool, aside classes, routes routing, maxRows int) (history.File, error) {
 	// The draft's own rows have fitted once. The added ones may be on disk, and any number.
-	if slices.ContainsFunc(aside.on(hop.Added), func(list classPiles) bool { return list.longest() > maxRows }) {
+	if slices.ContainsFunc(aside.on(hop.Added), func(list classSegments) bool { return list.longest() > maxRows }) {
 		return history.File{}, history.ErrTooLarge
 	}
 	whole := &state{merger: merger{cheap: cheapRows}, catalog: &history.Catalog{}} // Nobody else has it.
@@ -166,7 +166,7 @@ func (m *Machine) reseal(minute, draft history.Span, drafted bool, aside classes
 			r := bufio.NewReader(bytes.NewReader(rows))
 			var header snapshotHeader
 			if header, err = readHeader(r); err == nil {
-				err = header.readPiles(r, func(w hop.Window, c class, rows counts) error { return whole.mergeLocked(w, c, false, rows) })
+				err = header.readSegments(r, func(w hop.Window, c class, rows counts) error { return whole.mergeLocked(w, c, false, rows) })
 			}
 		}
 		if err != nil {
@@ -174,7 +174,7 @@ func (m *Machine) reseal(minute, draft history.Span, drafted bool, aside classes
 		}
 	}
 	for _, list := range aside {
-		if err := list.each(minute.Start, minute.End(), func(p *pile) error { return whole.takeLocked(list.class, p) }); err != nil {
+		if err := list.each(minute.Start, minute.End(), func(p *segment) error { return whole.takeLocked(list.class, p) }); err != nil {
 			return history.File{}, err
 		}
 	}
@@ -183,9 +183,9 @@ func (m *Machine) reseal(minute, draft history.Span, drafted bool, aside classes
 }
 
 // draftRows returns the main rows of a minute, in the form of a snapshot.
-func draftRows(span history.Span, windows piles, others classes) ([]byte, error) {
+func draftRows(span history.Span, windows segments, others classes) ([]byte, error) {
 	var rows bytes.Buffer
-	lists := slices.Concat(classes{{piles: windows}}, slices.DeleteFunc(slices.Clone(others), func(list classPiles) bool { return list.Late }))
+	lists := slices.Concat(classes{{segments: windows}}, slices.DeleteFunc(slices.Clone(others), func(list classSegments) bool { return list.Late }))
 	err := writeSnapshot(&rows, snapshotHeader{Version: snapshotVersion}, lists, span.End())
 	return rows.Bytes(), err
 }
@@ -200,10 +200,10 @@ func (m *Machine) drafter(s *state, view *control.View, routes routing, own mark
 	return r
 }
 
-func (r *reading) sealDraft(span history.Span, windows piles, others classes, seen *lastSeen, maxRows int) (sealed, error) {
+func (r *reading) sealDraft(span history.Span, windows segments, others classes, seen *lastSeen, maxRows int) (sealed, error) {
 	r.scratch = scratches.Get().(*scratch)
 	defer r.close()
-	if err := r.learnHabits(span.Start, span.End()); err != nil {
+	if err := r.learnRecentBackends(span.Start, span.End()); err != nil {
 		return sealed{}, err
 	}
 	return r.machine.seal(span, windows, others, r.forwarding, seen, maxRows)
@@ -212,14 +212,14 @@ func (r *reading) sealDraft(span history.Span, windows piles, others classes, se
 // stow takes the sealed windows' other shelves out of memory, but for the changes that come later.
 func (s *state) stow() error {
 	for i := range s.aside {
-		list := &s.aside[i].piles
+		list := &s.aside[i].segments
 		for at := list.search(s.catalog.Sealed) - 1; at >= 0; at-- {
 			p := (*list)[at]
-			if p.stowed || p.crate != nil {
+			if p.stowed || p.spillFile != nil {
 				continue
 			}
 			next := p.successor()
-			if p.weight() > 0 && (piles{p}).length() > smallRows {
+			if p.weight() > 0 && (segments{p}).length() > smallRows {
 				var err error
 				if next.spilled, err = writeSpill(s.spills, p); err != nil {
 					return err
@@ -233,7 +233,7 @@ func (s *state) stow() error {
 			s.replaceLocked(&(*list)[at], next)
 			s.mu.Unlock()
 		}
-		if loose := len(*list) - list.crates(); loose >= stowedWindows {
+		if loose := len(*list) - list.spillFiles(); loose >= stowedWindows {
 			s.mu.Lock()
 			err := s.packListLocked(list, max(1, len(*list)-list.search(s.catalog.Sealed)))
 			s.mu.Unlock()
@@ -245,10 +245,10 @@ func (s *state) stow() error {
 	return nil
 }
 
-// crates counts those that packing would leave alone.
-func (ps piles) crates() (n int) {
+// spillFiles counts those that packing would leave alone.
+func (ps segments) spillFiles() (n int) {
 	for i, p := range ps {
-		if p.crate != nil || ps[i:i+1].length() > smallRows {
+		if p.spillFile != nil || ps[i:i+1].length() > smallRows {
 			n++
 		}
 	}

@@ -25,7 +25,7 @@ func PlayKestrel(b *testing.B, windows hop.Window) *Kestrel {
 	for i := range kestrelShards {
 		k.pickShard(i)
 		r := startReplica(openEnv(b), k.fakeControl, Config{Shard: i, Shards: kestrelShards})
-		b.Cleanup(func() { r.onLane(r.Close) })
+		b.Cleanup(func() { r.onExecutor(r.Close) })
 		k.play(r, windows, windows-11, windows-13)
 		all.Shards = append(all.Shards, r.Machine)
 	}

@@ -8,13 +8,13 @@ import (
 	"github.com/leasemap/leasemap/internal/count/history"
 )
 
-// How a pile's hops are followed depends on whether its window is open. If it is, a proxy
-// keeps to its habits: the hops that it also made in a settled window of the hour before.
+// How a segment's hops are followed depends on whether its window is open. If it is, a proxy
+// keeps to its recent backends: the hops that it also made in a settled window of the hour before.
 //
 // Every shard must follow a proxy alike, or only some of its callers would get through. So
-// habits are made of what all shards have: the hops from proxies, which each gets a copy of,
+// recent backends are made of what all shards have: the hops from proxies, which each gets a copy of,
 // before the asker's settled mark, and since the last shard was added. For the hour after that,
-// the asker lends every shard the habits of the first, which go back further.
+// the asker lends every shard the recent backends of the first, which go back further.
 
 // forwarding returns how the flows of a settled window are followed.
 func (c routing) forwarding(w hop.Window, evidence collapse.Evidence) collapse.Forwarding {
@@ -24,64 +24,64 @@ func (c routing) forwarding(w hop.Window, evidence collapse.Evidence) collapse.F
 	}
 }
 
-func (c routing) settled(p *pile) collapse.Forwarding { return c.forwarding(p.window, p.evidence) }
+func (c routing) settled(p *segment) collapse.Forwarding { return c.forwarding(p.window, p.evidence) }
 
-// forwarding returns how the flows of one of the reading's live piles are followed.
-func (r *reading) forwarding(p *pile) collapse.Forwarding {
+// forwarding returns how the flows of one of the reading's live segments are followed.
+func (r *reading) forwarding(p *segment) collapse.Forwarding {
 	f := r.routes.forwarding(p.window, p.evidence)
-	if f.Doubt = r.doubt(p.window); p.window >= r.own.settled && r.habits != nil {
-		if f.Habits, f.Since = r.habits, max(p.window-LookBack, r.start); !r.lent {
+	if f.Doubt = r.doubt(p.window); p.window >= r.own.settled && r.recentBackends != nil {
+		if f.RecentBackends, f.Since = r.recentBackends, max(p.window-LookBack, r.start); !r.lent {
 			f.Since = max(f.Since, r.view.Layout.Since(p.window))
 		}
 	}
 	return f
 }
 
-// learnHabits sets the habits of the windows before settled, if any open window from
-// first on could need them. The reading must have the piles of the hour before first.
-func (r *reading) learnHabits(first, settled hop.Window) error {
+// learnRecentBackends sets the recent backends of the windows before settled, if any open window from
+// first on could need them. The reading must have the segments of the hour before first.
+func (r *reading) learnRecentBackends(first, settled hop.Window) error {
 	from := history.Floor(max(first, settled)-LookBack, history.TenMinutes)
 	open := r.live[r.live.search(max(first, r.own.settled)):]
 	if r.inDoubt(allWindows) {
-		return r.readHabits(history.Floor(settled-LookBack, history.TenMinutes), settled)
+		return r.readRecentBackends(history.Floor(settled-LookBack, history.TenMinutes), settled)
 	}
-	if from >= settled || !slices.ContainsFunc(open, func(p *pile) bool { return !p.evidence.Unused() || p.crate != nil && p.crate.proxied }) {
+	if from >= settled || !slices.ContainsFunc(open, func(p *segment) bool { return !p.evidence.Unused() || p.spillFile != nil && p.spillFile.proxied }) {
 		return nil
 	}
-	return r.readHabits(from, settled)
+	return r.readRecentBackends(from, settled)
 }
 
-// readHabits sets the habits to those of the windows [from, settled).
-func (r *reading) readHabits(from, settled hop.Window) error {
+// readRecentBackends sets the recent backends to those of the windows [from, settled).
+func (r *reading) readRecentBackends(from, settled hop.Window) error {
 	sealed, unsealed := min(settled, r.catalog.Sealed), r.live.in(from, settled)
-	key := digestKey{of: ofHabits, stretch: stretch{from: from, to: settled}, sealed: sealed, exact: min(r.own.published.settled, settled)}
+	key := digestKey{of: ofRecentBackends, windowInterval: windowInterval{from: from, to: settled}, sealed: sealed, exact: min(r.own.published.settled, settled)}
 	for _, p := range unsealed {
 		key.stamp = max(key.stamp, p.evidenceStamp)
 	}
-	if last := r.cache.habits.Load(); last != nil && last.key == key {
-		r.habits = last.habits
+	if last := r.cache.recentBackends.Load(); last != nil && last.key == key {
+		r.recentBackends = last.recentBackends
 		return nil
 	}
 	d, err := r.cache.get(key, func() (*digest, error) {
 		last, lasting := map[hop.Key]hop.Window{}, []hop.Key(nil)
-		// A proxy whose hops have been parked since keeps the habits that it had then.
+		// A proxy whose hops have been parked since keeps the recent backends that it had then.
 		for start := history.Floor(key.exact-LookBack, history.TenMinutes); key.exact < settled && start < min(key.exact, sealed); start += history.TenMinutes {
-			piece, err := r.sealedHabits(start, min(sealed, start+history.TenMinutes))
+			piece, err := r.sealedRecentBackends(start, min(sealed, start+history.TenMinutes))
 			if err != nil {
 				return nil, err
 			}
-			for _, h := range piece.habits.List() {
+			for _, h := range piece.recentBackends.List() {
 				lasting = append(lasting, h.Hop)
 			}
 		}
 		for start := from; start < sealed; start += history.TenMinutes {
-			piece, err := r.sealedHabits(start, min(sealed, start+history.TenMinutes))
+			piece, err := r.sealedRecentBackends(start, min(sealed, start+history.TenMinutes))
 			if err != nil {
 				return nil, err
 			}
-			piece.habits.CopyTo(last)
+			piece.recentBackends.CopyTo(last)
 		}
-		err := unsealed.each(from, settled, func(p *pile) error {
+		err := unsealed.each(from, settled, func(p *segment) error {
 			for k := range p.evidence.Hops() {
 				last[k] = p.window
 			}
@@ -93,31 +93,31 @@ func (r *reading) readHabits(from, settled hop.Window) error {
 		for _, k := range lasting {
 			last[k] = settled - 1
 		}
-		return &digest{habits: collapse.NewHabits(last)}, nil
+		return &digest{recentBackends: collapse.NewRecentBackends(last)}, nil
 	})
 	if err == nil {
-		r.habits = d.habits
-		r.cache.habits.Store(&keyedHabits{key, d.habits})
+		r.recentBackends = d.recentBackends
+		r.cache.recentBackends.Store(&keyedRecentBackends{key, d.recentBackends})
 	}
 	return err
 }
 
-// sealedHabits reads the files of up to ten minutes, which stay the same as the hour moves on.
-func (r *reading) sealedHabits(from, to hop.Window) (*digest, error) {
-	return r.cache.get(r.filesKey(ofHabits, from, to), func() (*digest, error) {
+// sealedRecentBackends reads the files of up to ten minutes, which stay the same as the hour moves on.
+func (r *reading) sealedRecentBackends(from, to hop.Window) (*digest, error) {
+	return r.cache.get(r.filesKey(ofRecentBackends, from, to), func() (*digest, error) {
 		last := map[hop.Key]hop.Window{}
 		err := r.machine.store.NoteEvidence(last, r.catalog, from, to)
-		return &digest{habits: collapse.NewHabits(last)}, err
+		return &digest{recentBackends: collapse.NewRecentBackends(last)}, err
 	})
 }
 
 // setAside fills in the part's SetAside and Passed, for the question's callee or for all proxies.
 func (r *reading) setAside(q Question, part *Part) error {
-	if r.habits == nil {
+	if r.recentBackends == nil {
 		return nil
 	}
 	r.piece.Reset()
-	err := r.live.each(max(q.From, r.start, r.own.settled), q.To, func(p *pile) error {
+	err := r.live.each(max(q.From, r.start, r.own.settled), q.To, func(p *segment) error {
 		f, done := r.forwarding(p), hop.Party(0)
 		for _, k := range f.SetAside(q.Callee) {
 			proxy := k.Caller()
@@ -126,7 +126,7 @@ func (r *reading) setAside(q Question, part *Part) error {
 				continue
 			}
 			done = proxy
-			if err := addPile(&r.piece, p, f.StoppingAt(proxy), collapse.Filter{Caller: q.Caller, Callers: q.Callers, Callee: proxy.Service(), AnyPort: true}); err != nil {
+			if err := addSegment(&r.piece, p, f.StoppingAt(proxy), collapse.Filter{Caller: q.Caller, Callers: q.Callers, Callee: proxy.Service(), AnyPort: true}); err != nil {
 				return err
 			}
 		}

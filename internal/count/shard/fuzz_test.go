@@ -14,7 +14,7 @@ import (
 func FuzzDecodePart(f *testing.F) {
 	edge := Edge{Pair: NewPair(cart, checkout), Via: collapse.NewVia(gatewayID), Counts: Counts{Total: hop.Count{Flows: 9, Failed: 1}.In(day), Provisional: 2}, Confirmed: true}
 	f.Add((&Part{Edges: []Edge{edge}, Links: LinksOf([]Edge{edge}), Hops: []Hop{{Key: 7}},
-		Vouched: []Way{{Pair: 1}, {Pair: 5}}, Points: []hop.Count{{Flows: 4}, {}}, Earlier: []Sighting{{Pair: 3, Last: day}}}).Append(nil))
+		Vouched: []PairPath{{Pair: 1}, {Pair: 5}}, Points: []hop.Count{{Flows: 4}, {}}, Earlier: []Sighting{{Pair: 3, Last: day}}}).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		part, err := DecodePart(data)
 		if err != nil {

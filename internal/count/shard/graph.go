@@ -3,17 +3,20 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"sync"
 
-	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
+
+// directSums has the memory that open windows are summed in. It is large, so it has a pool apart from the many scratches.
+var directSums = sync.Pool{New: func() any { return new(linkSum) }}
 
 // graph fills in the part's links, and its edges through middleboxes. A link can't tell one way
 // from another, and each is confirmed on its own.
 func (r *reading) graph(q Question, part *Part) error {
 	var lists []windowRows
-	err := r.live.each(max(q.From, r.start, r.own.settled), q.To, func(p *pile) error {
+	err := r.live.each(max(q.From, r.start, r.own.settled), q.To, func(p *segment) error {
 		part.Totals.Add(p.totals)
 		if p.spilled == nil && !p.unpacked {
 			lists = append(lists, windowRows{p.window, p.rows, p.amends.in(collapse.AllKeys)})
@@ -23,8 +26,12 @@ func (r *reading) graph(q Question, part *Part) error {
 	if err != nil {
 		return err
 	}
-	middleboxes := r.direct.addDirect(lists, q.recent())
-	sources := []linkSource{{links: r.direct.links, marks: Provisional, open: true}}
+	direct := directSums.Get().(*linkSum)
+	defer directSums.Put(direct)
+	direct.reset(&r.cache.directLinks)
+	middleboxes := direct.addDirect(lists, q.recent())
+	r.cache.directLinks.Store(int64(len(direct.links)))
+	sources := []linkSource{{links: direct.links, marks: Provisional, open: true}}
 	rows, err := r.sumRange(q, part, func(from, to hop.Window) error {
 		for s := range r.stretches(from, to) {
 			if !s.settled {
@@ -50,9 +57,11 @@ func (r *reading) graph(q Question, part *Part) error {
 	if err != nil {
 		return err
 	}
-	r.merged.reset()
-	r.merged.merge(append(sources, r.vouchers(part)...))
-	part.Links = bulk.Clone(r.merged.links, 0)
+	var merged linkSum
+	merged.reset(&r.cache.links)
+	merged.merge(append(sources, r.vouchers(part)...))
+	part.Links = merged.links
+	r.cache.links.Store(int64(len(part.Links)))
 	looked.markLastKnownLinks(part.Links)
 	part.Earlier = ended(Graph, part, part.Earlier)
 	return r.setAside(q, part)
@@ -63,7 +72,7 @@ func hasVia(path *collapse.Path, _ hop.Party) bool { return path.Via != "" }
 // vouchers turns the vouched ways that have no Via into links without flows.
 func (s *scratch) vouchers(part *Part) []linkSource {
 	s.vouched = s.vouched[:0]
-	take := func(w Way) bool {
+	take := func(w PairPath) bool {
 		if w.Via == "" {
 			s.vouched = append(s.vouched, Link{Callee: w.Pair.Callee(), Caller: w.Pair.Caller(), Marks: Relay.when(w.Relay)})
 		}
@@ -95,9 +104,9 @@ func (s *scratch) linkDigest(t collapse.Table) *digest {
 }
 
 // addIndirect adds to r.sum what addDirect left of an open stretch: the hops into middleboxes, and
-// the piles that are on disk.
-func (r *reading) addIndirect(s stretch, middleboxes []collapse.KeyRange) error {
-	return r.live.each(s.from, s.to, func(p *pile) error {
+// the segments that are on disk.
+func (r *reading) addIndirect(s windowInterval, middleboxes []collapse.KeyRange) error {
+	return r.live.each(s.from, s.to, func(p *segment) error {
 		f, ranges := r.forwarding(p), middleboxes
 		if p.spilled != nil || p.unpacked {
 			ranges = []collapse.KeyRange{collapse.AllKeys}
@@ -106,7 +115,7 @@ func (r *reading) addIndirect(s stretch, middleboxes []collapse.KeyRange) error 
 	})
 }
 
-// windowRows are a pile's rows, and the sum of its amends.
+// windowRows are a segment's rows, and the sum of its amends.
 type windowRows struct {
 	window       hop.Window
 	rows, change collapse.Hops
@@ -145,7 +154,6 @@ func (w *windowRows) next() hop.Key {
 // addDirect makes s the sum of the hops into plain services, which are the same links in
 // any window. It consumes the sorted lists, and returns ranges that hold their other hops.
 func (s *linkSum) addDirect(lists []windowRows, recent hop.Window) (others []collapse.KeyRange) {
-	s.reset()
 	var spare collapse.Hops
 	for keys := collapse.Into(0); ; {
 		next, callee := collapse.AllKeys.Last, keys.First.Callee()

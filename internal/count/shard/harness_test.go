@@ -98,16 +98,16 @@ func (c *fakeControl) publish(settled, final hop.Window) {
 // A testReplica is a machine and the group around it.
 type testReplica struct {
 	*Machine
-	node *sim.Node
-	env  platform.Env
-	lane platform.Lane
-	peer *testReplica // Where repairs come from.
+	node     *sim.Node
+	env      platform.Env
+	executor platform.Executor
+	peer     *testReplica // Where repairs come from.
 	// stored lists the files of the last snapshot, which Discard must spare.
 	stored []string
 }
 
-func (r *testReplica) Lane() platform.Lane { return r.lane }
-func (r *testReplica) Dir() string         { return "shard" }
+func (r *testReplica) Executor() platform.Executor { return r.executor }
+func (r *testReplica) Dir() string                 { return "shard" }
 
 func (r *testReplica) Repair(name string, done func(error)) {
 	if r.peer == nil {
@@ -119,7 +119,7 @@ func (r *testReplica) Repair(name string, done func(error)) {
 
 // Propose is for trims, which a replica here commits alone.
 func (r *testReplica) Propose(entry []byte, done func([]byte, error)) {
-	r.lane.Do(func() { done(r.Apply(0, entry), nil) })
+	r.executor.Do(func() { done(r.Apply(0, entry), nil) })
 }
 
 func (r *testReplica) Discard(names ...string) {
@@ -151,7 +151,7 @@ func (r *testReplica) fetch(from *testReplica, name string) error {
 }
 
 func startReplica(env platform.Env, c *fakeControl, config Config) *testReplica {
-	r := &testReplica{env: env, lane: env.NewLane("group")}
+	r := &testReplica{env: env, executor: env.NewExecutor("group")}
 	config.Env, config.View, config.Leases = env, c.view.Load, func() *lease.Table { return c.table }
 	r.Machine = New(r, config)
 	r.Lead(true)

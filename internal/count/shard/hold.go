@@ -27,7 +27,7 @@ type Reach struct {
 // A Hold is a shard's state at one moment, kept for a backup. Shards can't all be held
 // at once, so it also collects the late rows that come afterwards. All can then be cut
 // at the same steps, and no late batch is in some shards but missing from others.
-// Its methods run on the group's lane.
+// Its methods run on the group's executor.
 type Hold struct {
 	Reach
 	machine *Machine
@@ -39,10 +39,10 @@ type Hold struct {
 }
 
 type lateChange struct {
-	log   uint16
-	step  uint64
-	class class
-	pile  *pile
+	log     uint16
+	step    uint64
+	class   class
+	segment *segment
 }
 
 // Hold keeps the shard's state until Release.
@@ -66,7 +66,7 @@ func (m *Machine) noteLate(step *hop.Step, d hop.Delta) {
 	for _, h := range m.holds {
 		if h.rows += len(d.Rows); h.rows <= maxHeldRows {
 			own := hop.Delta{Window: d.Window, Kind: d.Kind, Rows: slices.Clone(d.Rows)}
-			change, p := m.config.sortOut(step.Layout, own, nil), newPile(d.Window)
+			change, p := m.config.sortOut(step.Layout, own, nil), newSegment(d.Window)
 			p.rows, p.proxied = collapse.HopsOf(change.rows), &tally{rows: collapse.HopsOf(change.proxied)}
 			h.since = append(h.since, lateChange{step.Log, step.Number, classOf(d), p})
 		}
@@ -97,12 +97,12 @@ func (h *Hold) Cut(final hop.Window, steps []uint64) (replica.Snapshot, error) {
 	h.stopCollecting()
 	lists := slices.Clone(h.pinned)
 	for i := range lists {
-		lists[i].piles = slices.Clone(lists[i].in(0, lists[i].cutAt(final)))
+		lists[i].segments = slices.Clone(lists[i].in(0, lists[i].cutAt(final)))
 	}
 	for _, c := range h.since {
-		if int(c.log) < len(steps) && c.step <= steps[c.log] && c.pile.window < c.class.cutAt(final) {
+		if int(c.log) < len(steps) && c.step <= steps[c.log] && c.segment.window < c.class.cutAt(final) {
 			late := lists.of(c.class)
-			*late = append(*late, c.pile) // Restore adds up the piles of one window.
+			*late = append(*late, c.segment) // Restore adds up the segments of one window.
 		}
 	}
 	snapshot := replica.Snapshot{Write: func(w io.Writer) error { return writeSnapshot(w, h.header, lists, final) }}
@@ -123,7 +123,7 @@ func (h *Hold) Release() {
 }
 
 // VerifyFile checks a history file against its checksums, and has it repaired if it
-// fails. It is safe from any lane.
+// fails. It is safe from any executor.
 func (m *Machine) VerifyFile(name string) error {
 	span, _ := history.ParseName(name)
 	err := m.store.Verify(span)

@@ -18,14 +18,14 @@ const sliceShare = 64
 func (r *reading) busiestHops(q Question, part *Part) error {
 	from := max(q.From, r.start)
 	final := min(max(from, part.Final), q.To)
-	samples, totals, err := r.machine.store.SampleHops(nil, r.catalog, from, min(q.To, r.catalog.Sealed))
+	samples, totals, err := r.machine.store.SampleHops(nil, r.catalog, q.keys(), from, min(q.To, r.catalog.Sealed))
 	if err != nil {
 		return err
 	}
 	live, late := r.live.in(from, q.To), r.late.in(from, q.To)
-	aside, err := r.asidePiles(from, q.To)
+	aside, err := r.asideSegments(from, q.To)
 	for _, list := range append(aside[:], live) {
-		err = cmp.Or(err, list.each(from, q.To, func(p *pile) error { totals.Add(p.totals); return nil }))
+		err = cmp.Or(err, list.each(from, q.To, func(p *segment) error { totals.Add(p.totals); return nil }))
 	}
 	if err != nil {
 		return err
@@ -43,10 +43,10 @@ func (r *reading) busiestHops(q Question, part *Part) error {
 		}
 		var sums [3]amends // The final windows, the others, and the late rows.
 		err := cmp.Or(
-			r.sumSealed(&sums[0], q.Caller, keys, from, final), sumPiles(&sums[0], q.Caller, keys, live, from, final),
-			r.sumSealed(&sums[1], q.Caller, keys, final, q.To), sumPiles(&sums[1], q.Caller, keys, live, final, q.To),
-			sumPiles(&sums[1], q.Caller, keys, aside[0], from, q.To), sumPiles(&sums[1], q.Caller, keys, aside[1], from, q.To),
-			sumPiles(&sums[2], q.Caller, keys, late, from, q.To))
+			r.sumSealed(&sums[0], q.Caller, keys, from, final), sumSegments(&sums[0], q.Caller, keys, live, from, final),
+			r.sumSealed(&sums[1], q.Caller, keys, final, q.To), sumSegments(&sums[1], q.Caller, keys, live, final, q.To),
+			sumSegments(&sums[1], q.Caller, keys, aside[0], from, q.To), sumSegments(&sums[1], q.Caller, keys, aside[1], from, q.To),
+			sumSegments(&sums[2], q.Caller, keys, late, from, q.To))
 		if err != nil {
 			return err
 		}
@@ -77,10 +77,10 @@ func (q Question) slices(samples []hop.Key, each int) (ranges []collapse.KeyRang
 	return append(ranges, rest)
 }
 
-// appendSamples appends keys that are spread like the pile's rows, as history's are. It may leave out those beyond a range.
-func (p *pile) appendSamples(dst []hop.Key, keys collapse.KeyRange) []hop.Key {
-	if p.crate != nil {
-		return append(dst, p.crate.samples...)
+// appendSamples appends keys that are spread like the segment's rows, as history's are. It may leave out those beyond a range.
+func (p *segment) appendSamples(dst []hop.Key, keys collapse.KeyRange) []hop.Key {
+	if p.spillFile != nil {
+		return append(dst, p.spillFile.samples...)
 	}
 	for _, list := range append(amends{p.rows}, p.amends...) {
 		for list, i := list.In(keys), 0; i < list.Len(); i += history.SampleRows {
@@ -97,8 +97,8 @@ func (r *reading) sumSealed(sum *amends, caller hop.ServiceID, keys collapse.Key
 	return r.machine.store.VisitHops(r.catalog, caller, keys, from, min(to, r.catalog.Sealed), func(rows collapse.Hops) { *sum = sum.with(rows) })
 }
 
-func sumPiles(sum *amends, caller hop.ServiceID, keys collapse.KeyRange, ps piles, from, to hop.Window) error {
-	return ps.each(from, to, func(p *pile) error {
+func sumSegments(sum *amends, caller hop.ServiceID, keys collapse.KeyRange, ps segments, from, to hop.Window) error {
+	return ps.each(from, to, func(p *segment) error {
 		var own collapse.Hops
 		err := p.visit([]collapse.KeyRange{keys}, func(rows collapse.Hops) {
 			if caller == Any {

@@ -31,14 +31,14 @@ func (s *state) inventoryLocked(view *control.View) []StoredHour {
 	for f := range s.catalog.All() {
 		add(f.Start, f.Bytes, f.Length <= history.Hour)
 	}
-	// A crate may have flows in any hour that it spans. Its size is put in the last, where it costs the most hours.
+	// A spill file may have flows in any hour that it spans. Its size is put in the last, where it costs the most hours.
 	final := max(s.marks.final, view.FinalBefore.Window())
 	for _, p := range s.live.in(0, final) {
 		last := min(p.last(), final-1)
 		for w := history.Floor(p.window, history.Hour); w < history.Floor(last, history.Hour); w += history.Hour {
 			add(w, perWindow, true)
 		}
-		add(last, perWindow*int64(piles{p}.windows())+perRow*int64(piles{p}.length()), true)
+		add(last, perWindow*int64(segments{p}.windows())+perRow*int64(segments{p}.length()), true)
 	}
 	for _, p := range s.late {
 		for w := history.Floor(p.window, history.Hour); w <= p.last(); w += history.Hour {

@@ -2,10 +2,10 @@ package shard
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
@@ -38,7 +38,7 @@ const (
 // are held open, hundreds of spills. It is immutable, and in no snapshot.
 type lastSeen struct {
 	from, to hop.Window
-	// The windows from sealed on were piles, none with a later stamp than this. Those from
+	// The windows from sealed on were segments, none with a later stamp than this. Those from
 	// settled on were open, and were followed by this version of the routes.
 	sealed, settled hop.Window
 	stamp           uint64
@@ -46,13 +46,30 @@ type lastSeen struct {
 
 	// Pairs and relayers are of the settled windows, and open and openRelayers of the others.
 	pairs, relayers, open, openRelayers []Sighting
-	// passed has, for each middlebox, a window after which no path went through it.
-	passed      map[hop.ServiceID]hop.Window
-	middleboxes collapse.Sieve // Of those.
+	// index and openIndex are of pairs and open. Each is made when a question first needs it.
+	index, openIndex func() *sightingIndex
 }
 
-// current reports whether l still describes a shard with these files and piles.
-func (l *lastSeen) current(c *history.Catalog, live piles, settled hop.Window) bool {
+// A sightingIndex has the places in a list of each caller's sightings, and of those through each middlebox.
+type sightingIndex struct {
+	callers *callerBuckets
+	through map[hop.ServiceID][]uint32
+}
+
+func indexSightings(seen []Sighting) func() *sightingIndex {
+	return sync.OnceValue(func() *sightingIndex {
+		x := &sightingIndex{bucketCallers(seen, func(s *Sighting) hop.ServiceID { return s.Pair.Caller() }), map[hop.ServiceID][]uint32{}}
+		for at := range seen {
+			for via, i := seen[at].Via, 0; i < via.Len(); i++ {
+				x.through[via.At(i)] = append(x.through[via.At(i)], uint32(at))
+			}
+		}
+		return x
+	})
+}
+
+// current reports whether l still describes a shard with these files and segments.
+func (l *lastSeen) current(c *history.Catalog, live segments, settled hop.Window) bool {
 	return l.settled == min(settled, l.to) &&
 		(l.sealed == l.to || l.sealed == c.Sealed && live.in(l.sealed, l.to).stamp() <= l.stamp)
 }
@@ -62,22 +79,18 @@ func (l *lastSeen) followsRoutes(routes routing) bool {
 	return l.settled == l.to || l.routes == routes.version(l.to-1)
 }
 
-// lastSeen returns one that has every sighting that a look picks, up to its end, or nil.
-// Those within the question's own range do no harm: they are of ways that its part lists anyway.
-func (r *reading) lastSeen(at *look) *lastSeen {
-	filter := at.filter()
+// lastSeen returns one that has every sighting that a look picks, up to its end, or nil. Relays are those of the range.
+// Sightings within the question's own range do no harm: they are of ways that its part lists anyway.
+func (r *reading) lastSeen(at *look, relays []Edge) *lastSeen {
+	// A sighting after the range hides the one before it, which matters unless only relayers are wanted and the range has it too.
+	hides := func(s Sighting) bool {
+		return s.Last >= at.To && !slices.ContainsFunc(relays, func(e Edge) bool { return e.Pair == s.Pair })
+	}
 	for _, l := range [...]*lastSeen{r.seen.held, r.seen.sealed} {
-		if l == nil || filter.Caller != Any || l.from > at.since || l.to > min(at.To, r.rewound) {
+		if l == nil || l.from > at.since || l.to > r.rewound || !l.current(r.catalog, r.live, at.part.FixedBefore()) || at.quiet && !l.followsRoutes(r.routes) {
 			continue
 		}
-		passed := l.middleboxes.MayHave(filter.Callee)
-		if passed {
-			_, passed = l.passed[filter.Callee]
-		}
-		if filter.Callees.Narrows() {
-			passed = slices.ContainsFunc(slices.Collect(maps.Keys(l.passed)), filter.Callees.Admits)
-		}
-		if (!passed || !filter.Through) && l.current(r.catalog, r.live, at.part.FixedBefore()) && (!at.quiet || l.followsRoutes(r.routes)) {
+		if l.to <= at.To || !at.vouching && !at.quiet && !slices.ContainsFunc(slices.Concat(at.asked(l.relayers, nil), at.asked(l.openRelayers, nil)), hides) {
 			return l
 		}
 	}
@@ -138,7 +151,7 @@ func (m *Machine) keepLastSeen(s *state, view *control.View, routes routing, own
 	runJob(m, s, func() (*lastSeen, error) {
 		r.live, r.scratch = r.pinned, scratches.Get().(*scratch)
 		defer r.close()
-		return base.withPiles(r, next, first)
+		return base.withSegments(r, next, first)
 	}, func(l *lastSeen) {
 		if len(l.open) > m.config.ResidentRows/m.config.Shards/heldShare || len(l.pairs)+len(l.relayers) > m.maxWays() {
 			l, m.nextRestart = nil, m.ticks+crowdedTicks
@@ -180,16 +193,16 @@ func (l *lastSeen) withSealed(rows collapse.Table, to hop.Window, maxWays int, s
 	return &next
 }
 
-// withPiles returns next, with the sightings of l and of the reading's piles from first on.
-func (l *lastSeen) withPiles(r *reading, next lastSeen, first hop.Window) (*lastSeen, error) {
-	if err := r.learnHabits(first, r.own.settled); err != nil {
+// withSegments returns next, with the sightings of l and of the reading's segments from first on.
+func (l *lastSeen) withSegments(r *reading, next lastSeen, first hop.Window) (*lastSeen, error) {
+	if err := r.learnRecentBackends(first, r.own.settled); err != nil {
 		return nil, err
 	}
 	next.from = max(next.from, l.from)
 	open := min(max(first, next.settled), next.to)
 	for i, part := range [...][2]hop.Window{{first, open}, {open, next.to}} {
 		r.piece.Reset()
-		if _, err := r.addPiles(&r.piece, part[0], part[1], collapse.AllEdges); err != nil {
+		if _, err := r.addSegments(&r.piece, part[0], part[1], collapse.AllEdges); err != nil {
 			return nil, err
 		}
 		next.fill(l, r.piece.Table, r.scratch, i == 0)
@@ -206,17 +219,7 @@ func (l *lastSeen) fill(older *lastSeen, rows collapse.Table, s *scratch, settle
 	}
 	l.pairs, l.open = latest(older.pairs, added.pairs, l.from), latest(older.open, open.pairs, l.from)
 	l.relayers, l.openRelayers = latest(older.relayers, added.relayers, l.from), latest(older.openRelayers, open.relayers, l.from)
-	l.passed = map[hop.ServiceID]hop.Window{}
-	maps.Copy(l.passed, older.passed)
-	maps.DeleteFunc(l.passed, func(_ hop.ServiceID, last hop.Window) bool { return last < l.from })
-	for _, path := range rows.Paths {
-		for i := 0; i < path.Via.Len() && path.Kind == hop.Flow; i++ {
-			l.passed[path.Via.At(i)] = l.to - 1
-		}
-	}
-	for middlebox := range l.passed {
-		l.middleboxes.Add(middlebox)
-	}
+	l.index, l.openIndex = indexSightings(l.pairs), indexSightings(l.open)
 }
 
 // into returns those of the sorted sightings whose callee is s, which may be Any.
@@ -224,10 +227,14 @@ func into(seen []Sighting, s hop.ServiceID) []Sighting {
 	if s == Any {
 		return seen
 	}
-	seen = seen[sort.Search(len(seen), func(i int) bool { return seen[i].Pair.Callee() >= s }):]
-	end := 0
-	for end < len(seen) && seen[end].Pair.Callee() == s {
+	first, end := placesInto(seen, s)
+	return seen[first:end]
+}
+
+func placesInto(seen []Sighting, s hop.ServiceID) (first, end int) {
+	first = sort.Search(len(seen), func(i int) bool { return seen[i].Pair.Callee() >= s })
+	for end = first; end < len(seen) && seen[end].Pair.Callee() == s; {
 		end++
 	}
-	return seen[:end]
+	return first, end
 }

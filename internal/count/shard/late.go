@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// lateWork bounds the rows that one tick rolls up, at about 2 ms of the group's lane.
+	// lateWork bounds the rows that one tick rolls up, at about 2 ms of the group's executor.
 	// A window counts as leastLateWork at least, so a tick passes up to 100 of them.
 	lateWork      = 100_000
 	leastLateWork = 1000
@@ -30,7 +30,7 @@ func (m *Machine) rollUpLate(s *state) error {
 		if i+1 >= len(s.late) || s.late[i+1].window >= end {
 			return nil
 		}
-		if next := s.late[i+1]; next.crate != nil || s.late[i].crate != nil || !m.joinable(s.late[i].window, next.window) {
+		if next := s.late[i+1]; next.spillFile != nil || s.late[i].spillFile != nil || !m.joinable(s.late[i].window, next.window) {
 			m.lateFrom = next.window
 			continue
 		}
@@ -49,7 +49,7 @@ func (m *Machine) joinable(a, b hop.Window) bool {
 		(a.Start() >= routes.proxiesFrom || b.Start() < routes.proxiesFrom)
 }
 
-// joinLate moves the rows of the next late pile into the i'th, and returns how many.
+// joinLate moves the rows of the next late segment into the i'th, and returns how many.
 func (s *state) joinLate(i int) (int, error) {
 	next := s.late[i+1]
 	c, err := next.load(counts{})

@@ -21,13 +21,13 @@ func TestOldLateRowsAreSummedByHourAndRoute(t *testing.T) {
 			s.step(hop.Delta{Window: w, Late: true, Rows: sortedRows(flows{hop.NewKey(plain(cart), gateway, 443): 1})})
 		}
 		for _, c := range []struct {
-			final hop.Window
-			piles int
+			final    hop.Window
+			segments int
 		}{{end, 720}, {end + history.Day, 3 + 359}, {end + history.Day + history.Hour, 3}} {
 			s.advance(c.final, c.final)
 			s.world.Run(time.Minute)
-			if got := len(s.a.state.Load().late); got != c.piles {
-				t.Fatalf("there are %d late piles, want %d", got, c.piles)
+			if got := len(s.a.state.Load().late); got != c.segments {
+				t.Fatalf("there are %d late piles, want %d", got, c.segments)
 			}
 			s.wantEdges(s.read(callersOf(Any, day, day+history.Hour)).Late, "cart > gateway > checkout 100", "cart > gateway > payments 260")
 			s.wantEdges(s.read(callersOf(Any, day+history.Hour, end)).Late, "cart > gateway > payments 360")
@@ -60,9 +60,9 @@ func TestRollingUpLateRowsChangesNoAnswer(t *testing.T) {
 	for i, backend := range []hop.ServiceID{checkout, payments} {
 		s.step(hop.Delta{Window: day + hop.Window(100*i), Late: true, Rows: sortedRows(flows{hop.NewKey(plain(cart), proxy, 80): 1, hop.NewKey(proxy, plain(backend), 80): 1})})
 	}
-	for piles := 2; piles > 0; piles-- {
-		if got := len(s.a.state.Load().late); got != piles {
-			t.Fatalf("there are %d late piles, want %d", got, piles)
+	for segments := 2; segments > 0; segments-- {
+		if got := len(s.a.state.Load().late); got != segments {
+			t.Fatalf("there are %d late piles, want %d", got, segments)
 		}
 		s.wantEdges(s.read(callersOf(checkout, day, end)).Late, "proxy > checkout 1")
 		s.a.lateFrom = 0

@@ -9,43 +9,43 @@ import (
 	"github.com/leasemap/leasemap/internal/count/history"
 )
 
-// NeedsHabits reports whether q has open windows whose hour before began when there were fewer
-// shards. The newer ones lack those habits, so the asker must get them from shard 0 and lend them to all.
-func (q *Question) NeedsHabits(layout hop.Layout) bool {
+// NeedsRecentBackends reports whether q has open windows whose hour before began when there were fewer
+// shards. The newer ones lack those recent backends, so the asker must get them from shard 0 and lend them to all.
+func (q *Question) NeedsRecentBackends(layout hop.Layout) bool {
 	return q.To > q.Settled && layout.Since(q.To-1) > max(0, q.Settled-LookBack)
 }
 
-// HabitsQuestion returns the question that gets them.
-func (q *Question) HabitsQuestion() Question {
-	return Question{Kind: Habits, Caller: Any, Callee: Any, From: q.FixedBefore(), To: q.FixedBefore(), Settled: q.Settled, Fixed: q.Fixed, Final: q.Final, Epoch: q.Epoch}
+// RecentBackendsQuestion returns the question that gets them.
+func (q *Question) RecentBackendsQuestion() Question {
+	return Question{Kind: RecentBackends, Caller: Any, Callee: Any, From: q.FixedBefore(), To: q.FixedBefore(), Settled: q.Settled, Fixed: q.Fixed, Final: q.Final, Epoch: q.Epoch}
 }
 
-func (r *reading) lendHabits(part *Part) error {
-	err := r.readHabits(history.Floor(max(0, part.FixedBefore()-LookBack), history.TenMinutes), part.FixedBefore())
-	part.Habits = r.habits.List()
+func (r *reading) lendRecentBackends(part *Part) error {
+	err := r.readRecentBackends(history.Floor(max(0, part.FixedBefore()-LookBack), history.TenMinutes), part.FixedBefore())
+	part.Habits = r.recentBackends.List()
 	return err
 }
 
-// lentHabits are indexed once for all questions that bring the same, so that those share digests.
-type lentHabits struct {
-	list   []collapse.Habit
-	habits *collapse.Habits
+// lentRecentBackends are indexed once for all questions that bring the same, so that those share digests.
+type lentRecentBackends struct {
+	list           []collapse.RecentBackend
+	recentBackends *collapse.RecentBackends
 }
 
-func (r *reading) borrowHabits(list []collapse.Habit) {
+func (r *reading) borrowRecentBackends(list []collapse.RecentBackend) {
 	lent := r.cache.lent.Load()
 	if lent == nil || !slices.Equal(lent.list, list) {
 		last := make(map[hop.Key]hop.Window, len(list))
 		for _, h := range list {
 			last[h.Hop] = h.Last
 		}
-		lent = &lentHabits{list, collapse.NewHabits(last)}
+		lent = &lentRecentBackends{list, collapse.NewRecentBackends(last)}
 		r.cache.lent.Store(lent)
 	}
-	r.habits, r.lent = lent.habits, true
+	r.recentBackends, r.lent = lent.recentBackends, true
 }
 
-func appendHabits(dst []byte, list []collapse.Habit) []byte {
+func appendRecentBackends(dst []byte, list []collapse.RecentBackend) []byte {
 	dst = packed.Append(dst, uint64(len(list)))
 	for _, h := range list {
 		dst = packed.Append(dst, uint64(h.Hop), uint64(h.Last))
@@ -53,9 +53,9 @@ func appendHabits(dst []byte, list []collapse.Habit) []byte {
 	return dst
 }
 
-func readHabits(r *packed.Reader) (list []collapse.Habit) {
+func readRecentBackends(r *packed.Reader) (list []collapse.RecentBackend) {
 	for range r.Count(2) {
-		list = append(list, collapse.Habit{Hop: hop.Key(r.Uint()), Last: hop.Window(r.Uint())})
+		list = append(list, collapse.RecentBackend{Hop: hop.Key(r.Uint()), Last: hop.Window(r.Uint())})
 	}
 	return list
 }

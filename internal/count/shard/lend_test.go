@@ -10,7 +10,7 @@ func TestANewShardFollowsAProxyOnTheHabitsOfTheFirst(t *testing.T) {
 	layout := hop.Layout{{Shards: 1}, {From: day + 15, Shards: 2}}
 	q := callersOf(Any, day+20, day+21)
 	q.Settled, q.Final = day+12, 0
-	if !q.NeedsHabits(layout) || q.NeedsHabits(layout[:1]) {
+	if !q.NeedsRecentBackends(layout) || q.NeedsRecentBackends(layout[:1]) {
 		t.Fatal("only a question after a growth needs habits")
 	}
 
@@ -18,7 +18,7 @@ func TestANewShardFollowsAProxyOnTheHabitsOfTheFirst(t *testing.T) {
 	first.layout = layout
 	first.count(day+9, flows{usualHop: 1})
 	first.advance(day+12, day+12)
-	lent := first.read(q.HabitsQuestion())
+	lent := first.read(q.RecentBackendsQuestion())
 	q.Habits = must(DecodePart(lent.Append(nil))).Habits
 
 	added := newScenario(t, Config{})

@@ -3,6 +3,7 @@ package shard
 import (
 	"math"
 	"slices"
+	"sync/atomic"
 
 	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -97,8 +98,9 @@ type linkSum struct {
 	places hop.PerService[[2]uint32]
 }
 
-func (s *linkSum) reset() {
-	s.links, s.first, s.places = s.links[:0], 0, hop.PerService[[2]uint32]{}
+// reset empties s, and makes room for a few more links than it had the last time. Growing to that would copy each several times.
+func (s *linkSum) reset(last *atomic.Int64) {
+	s.links, s.first, s.places = bulk.Grow(s.links[:0], int(last.Load()*9/8)), 0, hop.PerService[[2]uint32]{}
 }
 
 // link returns the link of the present callee and a caller, with the given marks added.

@@ -23,10 +23,10 @@ import (
 
 const (
 	// defaultResidentRows is 400 MB. A healthy cluster holds 19 windows of 300,000
-	// rows, and 750,000 at a redeploy's peak, which is 14M.
+	// rows, and 750,000 at a redeploy's peak, which is 14M. A region of a large fleet has more, and more memory.
 	defaultResidentRows = 16 << 20
 
-	// maxWaitingReads bounds the remote reads queued on one lane: an eighth of a
+	// maxWaitingReads bounds the remote reads queued on one executor: an eighth of a
 	// second of an incident's 2,000 queries a second. More are refused.
 	maxWaitingReads = 256
 )
@@ -37,7 +37,7 @@ const MethodRead uint8 = 1
 
 // Group is what a shard uses of its replica.Group.
 type Group interface {
-	Lane() platform.Lane
+	Executor() platform.Executor
 	Dir() string
 	Repair(file string, done func(error))
 	Discard(files ...string)
@@ -63,7 +63,7 @@ type Config struct {
 	// Building, if a node's shards share it, is set while one of them builds a large file.
 	Building *atomic.Bool
 	// Reading, unless nil, is where the node's shards wait for their turns at short reads.
-	Reading *platform.Turns
+	Reading *platform.Semaphore
 	// Routes, unless nil, is shared by the node's shards.
 	Routes *RouteCache
 	// Untargeted, unless nil, is called each second until the View's UntargetedBefore has reached its argument.
@@ -80,37 +80,37 @@ type Machine struct {
 	state   atomic.Pointer[state]
 	metrics metrics
 
-	// Slow reads have a lane of their own, so that they hold up no quick ones.
-	quickReads, slowReads readLane
+	// Slow reads have an executor of their own, so that they hold up no quick ones.
+	quickReads, slowReads readExecutor
 
-	// The rest belongs to the group's lane.
-	keeper
+	// The rest belongs to the group's executor.
+	compactor
 	proxied []hop.Row
 	holds   []*Hold // Those that collect late rows.
 }
 
-type readLane struct {
-	platform.Lane
+type readExecutor struct {
+	platform.Executor
 	waiting atomic.Int32
 }
 
-// New returns an empty replica. It must be called on the group's lane.
+// New returns an empty replica. It must be called on the group's executor.
 func New(group Group, config Config) *Machine {
-	config.ResidentRows = cmp.Or(config.ResidentRows, config.Env.Memory().Scale(defaultResidentRows))
+	config.ResidentRows = cmp.Or(config.ResidentRows, config.Env.Memory().Fit(defaultResidentRows))
 	config.LooseWindows = cmp.Or(config.LooseWindows, defaultLooseWindows)
 	config.Building = cmp.Or(config.Building, new(atomic.Bool))
 	m := &Machine{
 		config: config, group: group, routes: cmp.Or(config.Routes, NewRouteCache()),
 		store: history.NewStore(config.Env.FS(), group.Dir()),
 	}
-	lane := func(job string) platform.Lane {
-		return config.Env.NewLane(fmt.Sprintf("shard-%d-%s", config.Shard, job))
+	executor := func(job string) platform.Executor {
+		return config.Env.NewExecutor(fmt.Sprintf("shard-%d-%s", config.Shard, job))
 	}
-	m.quickReads.Lane, m.slowReads.Lane = lane("read"), lane("scan")
-	m.keeper = keeper{files: lane("files"), repairing: map[history.Span]bool{}}
+	m.quickReads.Executor, m.slowReads.Executor = executor("read"), executor("scan")
+	m.compactor = compactor{files: executor("files"), repairing: map[history.Span]bool{}}
 	_ = config.Env.FS().Remove(m.scratchDir()) // Only to free space: no name in it is used again.
 	m.state.Store(m.newState())
-	group.Lane().After(keepEvery, m.tick)
+	group.Executor().After(keepEvery, m.tick)
 	return m
 }
 
@@ -164,7 +164,7 @@ func (m *Machine) offer(s *state, step *hop.Step, data []byte) error {
 		}
 		m.shrink(s)
 		if s.catalog.Drafting && (step.Caps != last.Caps || step.Closed > last.Closed) {
-			m.group.Lane().Do(m.resolveSoon)
+			m.group.Executor().Do(m.resolveSoon)
 		}
 	}
 	return nil
@@ -281,17 +281,17 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 		return
 	}
 	mayPass := m.boundRemote(&q) && method == MethodReadOrPass
-	lane := &m.slowReads
+	executor := &m.slowReads
 	if (q.Callee != Any || q.Callees.Few()) && q.Kind != Stops && q.Kind != Series && q.To-q.From <= history.Hour {
-		lane = &m.quickReads
+		executor = &m.quickReads
 	}
-	if lane.waiting.Load() >= maxWaitingReads {
+	if executor.waiting.Load() >= maxWaitingReads {
 		reply(nil, fmt.Errorf("shard %d has %d reads waiting: %w", m.config.Shard, maxWaitingReads, replica.ErrOverloaded))
 		return
 	}
-	lane.waiting.Add(1)
-	lane.Do(func() {
-		defer lane.waiting.Add(-1)
+	executor.waiting.Add(1)
+	executor.Do(func() {
+		defer executor.waiting.Add(-1)
 		part, err := m.read(q, true)
 		if part.GivenUp && mayPass {
 			err = fmt.Errorf("this replica of shard %d lacks the memory: %w", m.config.Shard, replica.ErrUnavailable)

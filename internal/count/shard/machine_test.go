@@ -43,7 +43,7 @@ func TestLookBackEndsExactlyAnHourBeforeTheRange(t *testing.T) {
 
 	part := s.read(callersOf(checkout, day+7+LookBack, day+400))
 	s.wantEdges(part.Edges, "cart > checkout 1 provisional=1 confirmed", "search > checkout 1 provisional=1")
-	if !slices.Equal(part.Vouched, []Way{{Pair: NewPair(payments, checkout)}}) || !slices.Equal(part.Relayers, []hop.ServiceID{proxyID}) {
+	if !slices.Equal(part.Vouched, []PairPath{{Pair: NewPair(payments, checkout)}}) || !slices.Equal(part.Relayers, []hop.ServiceID{proxyID}) {
 		t.Fatalf("vouched for %v with relayers %v", part.Vouched, part.Relayers)
 	}
 }

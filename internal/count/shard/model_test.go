@@ -215,7 +215,7 @@ func (m *model) quiet(q Question, start hop.Window) (quiet []Sighting) {
 type answer struct {
 	Edges, Through, Relays, Late map[Edge]Counts
 	Hops, LateHops               map[Hop]Counts
-	Confirmed                    map[Way]bool // Of the ways in Edges, Through and Relays.
+	Confirmed                    map[PairPath]bool // Of the ways in Edges, Through and Relays.
 	Relayers                     map[hop.ServiceID]bool
 	Flows, Unattributed          int64
 	Series                       map[int]hop.Count
@@ -223,7 +223,7 @@ type answer struct {
 }
 
 type pairPoint struct {
-	Way    Way
+	Way    PairPath
 	Point  int
 	AnyVia bool
 }
@@ -231,7 +231,7 @@ type pairPoint struct {
 func newAnswer() *answer {
 	return &answer{
 		Edges: map[Edge]Counts{}, Through: map[Edge]Counts{}, Relays: map[Edge]Counts{}, Late: map[Edge]Counts{},
-		Hops: map[Hop]Counts{}, LateHops: map[Hop]Counts{}, Confirmed: map[Way]bool{}, Relayers: map[hop.ServiceID]bool{},
+		Hops: map[Hop]Counts{}, LateHops: map[Hop]Counts{}, Confirmed: map[PairPath]bool{}, Relayers: map[hop.ServiceID]bool{},
 		Series: map[int]hop.Count{}, PairSeries: map[pairPoint]hop.Count{},
 	}
 }
@@ -275,8 +275,8 @@ func passesCallee(q Question, e Edge) bool {
 }
 
 // seenBeforeStall returns the ways of the last settled hour, if that ended long before the range.
-func (m *model) seenBeforeStall(q Question, start hop.Window) map[Way]bool {
-	seen := map[Way]bool{}
+func (m *model) seenBeforeStall(q Question, start hop.Window) map[PairPath]bool {
+	seen := map[PairPath]bool{}
 	if q.From-q.Settled > history.TenMinutes {
 		for _, f := range m.facts(false, Question{From: q.Settled, To: q.Settled, Settled: q.Settled}, start) {
 			seen[f.edge.Way()] = true
@@ -350,7 +350,7 @@ func (a *answer) add(q Question, f fact) {
 		}
 		addPoint(a.Series, point, e.Count)
 		if slices.Contains(q.Pairs, e.Pair) {
-			addPoint(a.PairSeries, pairPoint{Way{Pair: e.Pair}, point, true}, e.Count)
+			addPoint(a.PairSeries, pairPoint{PairPath{Pair: e.Pair}, point, true}, e.Count)
 		}
 	}
 }
@@ -387,7 +387,7 @@ func (a *answer) addSeries(q Question, p Part) {
 	}
 	for i, c := range p.PairPoints {
 		if n := i / q.Points(); n < len(q.Pairs) {
-			addPoint(a.PairSeries, pairPoint{Way{Pair: q.Pairs[n]}, i % q.Points(), true}, c)
+			addPoint(a.PairSeries, pairPoint{PairPath{Pair: q.Pairs[n]}, i % q.Points(), true}, c)
 		} else {
 			addPoint(a.PairSeries, pairPoint{q.Ways[n-len(q.Pairs)], i % q.Points(), false}, c)
 		}

@@ -28,20 +28,24 @@ func (r *reading) doubt(w hop.Window) *collapse.Doubt {
 	if !r.inDoubt(w + 1) {
 		return nil
 	}
-	d := &collapse.Doubt{Habits: r.habits}
+	d := &collapse.Doubt{RecentBackends: r.recentBackends, Owned: r.ownedInDoubt(w)}
 	for _, list := range r.aside {
 		if list.Kind == hop.Flow {
-			// A crate that can't be read fails the reading of its rows.
-			e, _ := r.asideEvidence[list.Shelf].of(list.piles, w)
+			// A spill file that can't be read fails the reading of its rows.
+			e, _ := r.asideEvidence[list.Shelf].of(list.segments, w)
 			d.Add(e)
 		}
 	}
+	return d
+}
+
+// ownedInDoubt returns a window's [collapse.Doubt.Owned].
+func (r *reading) ownedInDoubt(w hop.Window) func(hop.ServiceID) bool {
 	owned := r.routes.table.MiddleboxesOf(r.view.Doubts)
-	d.Owned = func(s hop.ServiceID) bool {
+	return func(s hop.ServiceID) bool {
 		source, found := owned[s]
 		return found && source.Fixed < w.End() && w < r.own.settled
 	}
-	return d
 }
 
 // asideForwarding returns how a window's rows on the other shelves are followed. Once the window is sealed its
@@ -49,19 +53,17 @@ func (r *reading) doubt(w hop.Window) *collapse.Doubt {
 func (r *reading) asideForwarding(w hop.Window) (collapse.Forwarding, error) {
 	if w >= r.catalog.Sealed {
 		evidence, err := r.evidence.of(r.live, w)
-		return r.forwarding(&pile{window: w, evidence: evidence}), err
+		return r.forwarding(&segment{window: w, evidence: evidence}), err
 	}
-	f := r.routes.forwarding(w, r.habits.Evidence())
-	f.Doubt = &everyMiddlebox
+	f := r.routes.forwarding(w, r.recentBackends.Evidence())
+	f.Doubt = &collapse.Doubt{Owned: r.ownedInDoubt(w), Sealed: true}
 	return f, nil
 }
 
-var everyMiddlebox = collapse.Doubt{Owned: func(hop.ServiceID) bool { return true }}
-
-// eachAside passes on the piles of flows in [from, to) of a shelf, without the moves that the reading leaves out.
-func (r *reading) eachAside(shelf hop.Shelf, from, to hop.Window, use func(*pile) error) error {
+// eachAside passes on the segments of flows in [from, to) of a shelf, without the moves that the reading leaves out.
+func (r *reading) eachAside(shelf hop.Shelf, from, to hop.Window, use func(*segment) error) error {
 	var changes []*amendment
-	return r.aside.flows(shelf).each(from, to, func(p *pile) error {
+	return r.aside.flows(shelf).each(from, to, func(p *segment) error {
 		if changes = appendAmendments(changes[:0], r.undoneAside, class{Shelf: shelf}, p.window); len(changes) > 0 {
 			p = p.rewound(changes)
 		}
@@ -70,14 +72,7 @@ func (r *reading) eachAside(shelf hop.Shelf, from, to hop.Window, use func(*pile
 }
 
 // flows returns those of a shelf that came in time.
-func (cs classes) flows(shelf hop.Shelf) piles {
-	for _, list := range cs {
-		if list.class == (class{Shelf: shelf}) {
-			return list.piles
-		}
-	}
-	return nil
-}
+func (cs classes) flows(shelf hop.Shelf) segments { return cs.find(class{Shelf: shelf}) }
 
 var asideShelves = [...]hop.Shelf{hop.Parked, hop.Added}
 
@@ -91,24 +86,24 @@ func (r *reading) addAside(dst *collapse.Sum, filter collapse.Filter, from, to h
 		case filter.Records.Logged():
 			err = r.aside.on(shelf).addLogged(dst, filter, false, from, to, r.undoneAside, r.asideForwarding)
 		case filter.Records == collapse.Unmatched: // A parked witness's flow has the same ends, and is parked too.
-			err = matcher{false, r.aside.flows(shelf), r.aside.on(shelf), &r.matching}.addUnmatched(dst, filter, from, to, r.asideForwarding)
+			err = matcher{false, r.aside.flows(shelf), r.aside.on(shelf), &r.matching, allWindows}.addUnmatched(dst, filter, from, to, r.asideForwarding)
 		default:
-			err = r.eachAside(shelf, from, to, func(p *pile) error {
+			err = r.eachAside(shelf, from, to, func(p *segment) error {
 				totals.Add(p.totals)
 				f, err := r.asideForwarding(p.window)
-				return cmp.Or(err, addPile(dst, p, f, filter), r.unfinished())
+				return cmp.Or(err, addSegment(dst, p, f, filter), r.unfinished())
 			})
 		}
 	}
 	return totals, err
 }
 
-// asidePiles lists the piles of flows in [from, to) of each other shelf. A crate stands for its own unless a move is left out.
-func (r *reading) asidePiles(from, to hop.Window) (lists [len(asideShelves)]piles, err error) {
+// asideSegments lists the segments of flows in [from, to) of each other shelf. A spill file stands for its own unless a move is left out.
+func (r *reading) asideSegments(from, to hop.Window) (lists [len(asideShelves)]segments, err error) {
 	for i, shelf := range asideShelves {
 		if lists[i] = r.aside.flows(shelf).in(from, to); r.rewindsAside(from, to) {
 			lists[i] = nil
-			err = cmp.Or(err, r.eachAside(shelf, from, to, func(p *pile) error {
+			err = cmp.Or(err, r.eachAside(shelf, from, to, func(p *segment) error {
 				lists[i] = append(lists[i], p)
 				return nil
 			}))
@@ -155,7 +150,7 @@ func (r *reading) lookFurtherBack(l *look, filter collapse.Filter) error {
 func (r *reading) lookAtParked(l *look, filter collapse.Filter) error {
 	earlier := l.part.Earlier
 	for from := history.Floor(max(l.since, l.part.Settled), history.TenMinutes); from < l.From; from += history.TenMinutes {
-		s := stretch{from: from, to: min(l.From, from+history.TenMinutes), settled: true}
+		s := windowInterval{from: from, to: min(l.From, from+history.TenMinutes), settled: true}
 		d, err := r.digest(ofAsideSightings, filter, s, func(t collapse.Table) *digest { return r.sightings(t, l.Records, false) })
 		if err != nil {
 			return err
@@ -172,10 +167,10 @@ func (r *reading) lookAtParked(l *look, filter collapse.Filter) error {
 }
 
 // markLastKnown marks the edges with parked flows whose ways are among the sorted ones.
-func markLastKnown(edges []Edge, known []Way) {
+func markLastKnown(edges []Edge, known []PairPath) {
 	for i := 0; i < len(edges) && len(known) > 0; i++ {
 		if e := &edges[i]; e.Parked > 0 && !e.Confirmed {
-			_, e.LastKnown = slices.BinarySearchFunc(known, e.Way(), Way.Compare)
+			_, e.LastKnown = slices.BinarySearchFunc(known, e.Way(), PairPath.Compare)
 		}
 	}
 }
@@ -184,11 +179,11 @@ func markLastKnown(edges []Edge, known []Way) {
 func (l *look) markLastKnownLinks(links []Link) {
 	for i := 0; i < len(links) && len(l.knownEdges)+len(l.knownRelays) > 0; i++ {
 		if link := &links[i]; link.Marks&(Parked|Confirmed) == Parked {
-			way, known := Way{Pair: NewPair(link.Caller, link.Callee), Relay: link.Marks&Relay != 0}, l.knownEdges
+			way, known := PairPath{Pair: NewPair(link.Caller, link.Callee), Relay: link.Marks&Relay != 0}, l.knownEdges
 			if way.Relay {
 				known = l.knownRelays
 			}
-			_, found := slices.BinarySearchFunc(known, way, Way.Compare)
+			_, found := slices.BinarySearchFunc(known, way, PairPath.Compare)
 			link.Marks |= LastKnown.when(found)
 		}
 	}

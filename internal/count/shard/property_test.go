@@ -312,7 +312,7 @@ func (tr *trial) question() Question {
 			if q.Kind == Series && tr.random.IntN(2) == 0 {
 				q.Pairs = append(q.Pairs, NewPair(caller, callee))
 			}
-			for _, way := range []Way{{}, {Relay: true}, {Via: collapse.NewVia(proxyID)}, {Via: collapse.NewVia(gatewayID)}} {
+			for _, way := range []PairPath{{}, {Relay: true}, {Via: collapse.NewVia(proxyID)}, {Via: collapse.NewVia(gatewayID)}} {
 				if way.Pair = NewPair(caller, callee); q.Kind == Series && tr.random.IntN(2) == 0 {
 					q.Ways = append(q.Ways, way)
 				}
@@ -329,7 +329,7 @@ func (tr *trial) check(q Question) {
 	q.Settled = tr.settled - pick[hop.Window](tr.random, 0, 0, 3)
 	q.Final = min(q.Settled, tr.final-pick[hop.Window](tr.random, 0, 0, 7))
 	q.Recent, _ = kept.Cover((q.To - pick[hop.Window](tr.random, 0, 3, 3, 20)).Start(), q.To.Start())
-	slices.SortFunc(q.Ways, Way.Compare)
+	slices.SortFunc(q.Ways, PairPath.Compare)
 	if q.Kind == Series {
 		q.Step = kept.SeriesStep(q.From, q.To)
 	}
@@ -494,7 +494,7 @@ func (tr *trial) checkGraph(q Question, parts []Part) {
 			add(got, l)
 		}
 		var indirect []Edge
-		var vouched []Way
+		var vouched []PairPath
 		for _, e := range slices.Concat(edges.Edges, edges.Relays) {
 			if e.Via != "" {
 				indirect = append(indirect, e)

@@ -82,7 +82,7 @@ func QuietCallers(q Question, parts []Part) []Sighting {
 		return quietAtOneCallee(quiet, parts)
 	}
 	for i := range parts {
-		quiet = absentFrom(&parts[i], quiet)
+		quiet = appendAbsent(quiet[:0], &parts[i], quiet)
 	}
 	if q.Callees.Narrows() {
 		return quietAtMiddleboxes(q.Callees, quiet, parts)
@@ -149,7 +149,7 @@ func quietAtOneCallee(seen []Sighting, parts []Part) []Sighting {
 
 // ended returns, in a new list, the sorted sightings that belong in a part's Earlier.
 func ended(kind Kind, part *Part, seen []Sighting) []Sighting {
-	absent := absentFrom(part, seen)
+	absent := appendAbsent(nil, part, seen)
 	if kind != Graph {
 		return absent
 	}
@@ -158,8 +158,8 @@ func ended(kind Kind, part *Part, seen []Sighting) []Sighting {
 		if s.Via == "" {
 			continue
 		}
-		way := Way{Pair: s.Pair, Via: s.Via}
-		if _, used := slices.BinarySearchFunc(part.Edges, way, func(e Edge, w Way) int { return e.Way().Compare(w) }); !used {
+		way := PairPath{Pair: s.Pair, Via: s.Via}
+		if _, used := slices.BinarySearchFunc(part.Edges, way, func(e Edge, w PairPath) int { return e.Way().Compare(w) }); !used {
 			left = append(left, s)
 		}
 	}
@@ -169,8 +169,8 @@ func ended(kind Kind, part *Part, seen []Sighting) []Sighting {
 	return latest(absent, left, 0)
 }
 
-// absentFrom returns, in a new list, the sorted sightings whose pairs have no edge in a part.
-func absentFrom(part *Part, seen []Sighting) (absent []Sighting) {
+// appendAbsent appends the sorted sightings whose pairs have no edge in a part.
+func appendAbsent(absent []Sighting, part *Part, seen []Sighting) []Sighting {
 	edges, through, links := part.Edges, part.Through, part.Links
 	var calls hop.PerService[hop.ServiceID] // By caller, one more than the last callee that it has a link to.
 	for i := range seen {

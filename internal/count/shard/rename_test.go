@@ -10,7 +10,7 @@ import (
 
 // A list that Rename passed over would show one region's services under another's names.
 func TestRenamingKnowsEveryListOfAPart(t *testing.T) {
-	unshared := []string{"Moves", "Unrelated", "Hours", "Habits", "Parties", "Points", "PairPoints", "Windows"}
+	unshared := []string{"Moves", "Unrelated", "Hours", "Habits", "Parties", "Points", "PairPoints", "Windows", "Relayed"}
 	for field := range reflect.TypeFor[Part]().Fields() {
 		if field.Type.Kind() != reflect.Slice || slices.Contains(unshared, field.Name) || field.Type == reflect.TypeFor[[]hop.Count]() {
 			continue

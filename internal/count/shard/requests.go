@@ -13,44 +13,79 @@ import (
 // A log names each request's backend, so its own middlebox needs no route. A backend that only passes requests on is
 // followed. A relay ends at the next middlebox, and so does a sidecar's request, which that one's log may have too.
 // So does any request whose client that middlebox has logged in the same window, as it does if it trusts X-Forwarded-For.
+// A span is followed as far as its window shows one way, and is left out if a log covers that path.
 
-// A loggedWindow reads the piles of access logs in one window, without some moves.
+// A loggedWindow reads the segments of access logs in one window, without some moves.
 type loggedWindow struct {
 	classes classes
 	window  hop.Window
 	undone  [][]amendment
 	// clients has those of each middlebox that has been asked about.
 	clients map[hop.ServiceID]map[hop.ServiceID]bool
-	err     error
+	// ends has the client and the callee of each line that passed no middlebox.
+	ends map[Pair]bool
+	err  error
 }
 
-func (w *loggedWindow) rewound(c class, p *pile) *pile {
+// The classes of one loggedKey share a loggedWindow.
+type loggedKey struct {
+	window hop.Window
+	shelf  hop.Shelf
+}
+
+func (w *loggedWindow) rewound(c class, p *segment) *segment {
 	if changes := appendAmendments(nil, w.undone, c, p.window); len(changes) > 0 {
 		return p.rewound(changes)
 	}
 	return p
 }
 
-// hasClient reports whether a middlebox's log has a client's request to a backend. Like is a class of the same shelf and lateness.
-func (w *loggedWindow) hasClient(like class, middlebox, client hop.ServiceID) bool {
-	if w.clients == nil {
-		w.clients = map[hop.ServiceID]map[hop.ServiceID]bool{}
-	}
-	if w.clients[middlebox] != nil {
-		return w.clients[middlebox][client]
-	}
-	clients := map[hop.ServiceID]bool{}
-	w.clients[middlebox], like.Via = clients, hop.NewParty(middlebox, hop.Plain)
-	if i := slices.IndexFunc(w.classes, func(list classPiles) bool { return list.class == like }); i >= 0 {
-		w.err = cmp.Or(w.err, w.classes[i].each(w.window, w.window+1, func(p *pile) error {
+// eachLine passes on the keys of a middlebox's log, or of NoMiddlebox. Like is a class of the same shelf and lateness.
+func (w *loggedWindow) eachLine(like class, via hop.Party, use func(hop.Key)) {
+	for _, list := range w.classes {
+		if like.Via, like.Grade = via, list.Grade; list.class != like || list.Grade.IsSampled() {
+			continue
+		}
+		w.err = cmp.Or(w.err, list.each(w.window, w.window+1, func(p *segment) error {
 			return w.rewound(like, p).visit([]collapse.KeyRange{collapse.AllKeys}, func(rows collapse.Hops) {
 				for i, k := range rows.Keys {
-					clients[k.Caller().Service()] = clients[k.Caller().Service()] || rows.Counts[i].Flows > 0
+					if rows.Counts[i].Flows > 0 {
+						use(k)
+					}
 				}
 			})
 		}))
 	}
-	return clients[client]
+}
+
+// hasClient reports whether a middlebox's log has a client's request to a backend.
+func (w *loggedWindow) hasClient(like class, middlebox, client hop.ServiceID) bool {
+	if w.clients == nil {
+		w.clients = map[hop.ServiceID]map[hop.ServiceID]bool{}
+	}
+	if w.clients[middlebox] == nil {
+		clients := map[hop.ServiceID]bool{}
+		w.clients[middlebox] = clients
+		w.eachLine(like, hop.NewParty(middlebox, hop.Plain), func(k hop.Key) { clients[k.Caller().Service()] = true })
+	}
+	return w.clients[middlebox][client]
+}
+
+// covers reports whether a log has a client on the path of its spans: one of the path's stops has logged it, or a line of the client ends there.
+func (w *loggedWindow) covers(like class, path collapse.Path, client hop.ServiceID, f *collapse.Forwarding) bool {
+	if w.ends == nil {
+		w.ends = map[Pair]bool{}
+		w.eachLine(like, hop.NoMiddlebox, func(k hop.Key) {
+			w.ends[NewPair(k.Caller().Service(), f.FollowLogged(k, func(hop.ServiceID) bool { return false }).Callee)] = true
+		})
+	}
+	logged := func(s hop.ServiceID) bool { return w.ends[NewPair(client, s)] || w.hasClient(like, s, client) }
+	for i := range path.Via.Len() {
+		if logged(path.Via.At(i)) {
+			return true
+		}
+	}
+	return logged(path.Callee)
 }
 
 // pathOf returns the path and the caller of a row in a class of an access log.
@@ -63,17 +98,22 @@ func (c class) pathOf(k hop.Key, via collapse.Via, f *collapse.Forwarding, w *lo
 		}
 	} else if k.Callee().KeepsPort() {
 		path = f.FollowLogged(k, func(m hop.ServiceID) bool {
+			if c.Grade.IsSampled() {
+				return !caller.Middlebox()
+			}
 			return via != "" && !caller.Middlebox() && (m == via.At(0) || !w.hasClient(c, m, caller.Service()))
 		})
 	}
-	if path.Kind, path.Via = c.Kind, via+path.Via; c.Kind == hop.Request && caller.Middlebox() {
-		path.Via = ""
+	if path.Kind, path.Via = c.Kind, via+path.Via; c.Kind == hop.Request {
+		if path.Target = collapse.GradeTarget(c.Grade); caller.Middlebox() {
+			path.Via = ""
+		}
 	}
 	return path, caller
 }
 
-// addLogged adds to dst the rows of one of an access log's piles that the filter picks.
-func (c class) addLogged(dst *collapse.Sum, p *pile, f collapse.Forwarding, filter collapse.Filter, w *loggedWindow) error {
+// addLogged adds to dst the rows of one of an access log's segments that the filter picks.
+func (c class) addLogged(dst *collapse.Sum, p *segment, f collapse.Forwarding, filter collapse.Filter, w *loggedWindow) error {
 	var via collapse.Via
 	if c.Via != hop.NoMiddlebox {
 		via = collapse.NewVia(c.Via.Service())
@@ -101,7 +141,7 @@ func (c class) addLogged(dst *collapse.Sum, p *pile, f collapse.Forwarding, filt
 					id = dst.Intern(filter.Summed(path))
 				}
 			}
-			if matches {
+			if matches && (!c.Grade.IsSampled() || !w.covers(c, path, caller.Service(), &f)) {
 				n := dst.Row(id, caller)
 				dst.Rows[n].AddWindow(rows.Counts[i], p.window)
 			}
@@ -112,14 +152,17 @@ func (c class) addLogged(dst *collapse.Sum, p *pile, f collapse.Forwarding, filt
 // addLogged adds the rows of access logs in the windows [from, to) that the filter picks, without
 // some moves. It takes the late rows, or the others.
 func (cs classes) addLogged(dst *collapse.Sum, filter collapse.Filter, late bool, from, to hop.Window, undone [][]amendment, forwarding forwarder) error {
+	windows := map[loggedKey]*loggedWindow{}
 	for _, list := range cs {
 		if !list.Kind.Logged() || !filter.Records.Has(list.Kind) || list.Late != late {
 			continue
 		}
-		err := list.each(from, to, func(p *pile) error {
-			w := loggedWindow{classes: cs, window: p.window, undone: undone}
+		err := list.each(from, to, func(p *segment) error {
+			key := loggedKey{p.window, list.Shelf}
+			w := cmp.Or(windows[key], &loggedWindow{classes: cs, window: p.window, undone: undone})
+			windows[key] = w
 			f, err := forwarding(p.window)
-			err = cmp.Or(err, list.addLogged(dst, w.rewound(list.class, p), f, filter, &w))
+			err = cmp.Or(err, list.addLogged(dst, w.rewound(list.class, p), f, filter, w))
 			return cmp.Or(err, w.err)
 		})
 		if err != nil {
@@ -134,8 +177,9 @@ func (r *reading) answerLogged(q Question, part *Part) error {
 	if q.Kind == Series {
 		return r.series(q, part)
 	}
-	filter := q.filter()
-	rows, err := r.sumRange(q, part, func(from, to hop.Window) error { return r.gather(new(history.Totals), filter, from, to) })
+	filter, graded := q.filter(), q.filter()
+	graded.Targets = filter.Targets || q.Records == collapse.Requests
+	rows, err := r.sumRange(q, part, func(from, to hop.Window) error { return r.gather(new(history.Totals), graded, from, to) })
 	switch {
 	case err != nil:
 		return err
@@ -143,11 +187,39 @@ func (r *reading) answerLogged(q Question, part *Part) error {
 		part.Edges = r.clients(rows, q.Callee)
 		return nil
 	}
+	if q.Records == collapse.Requests {
+		part.Graded = r.edges(rows, func(p *collapse.Path, _ hop.Party) bool { return p.Target != "" })
+		rows.Paths = slices.Clone(rows.Paths)
+		for i := range rows.Paths {
+			rows.Paths[i].Target = ""
+		}
+	}
 	part.Edges, part.Relays, part.Through = r.edges(rows, q.isEdge), r.edges(rows, q.isRelay), r.edges(rows, q.passesThrough)
 	r.sum.Reset()
 	err = r.uncounted.addLogged(&r.sum, filter, true, max(q.From, r.start), q.To, nil, r.lateForwarding)
 	part.Late = r.edges(counted{Table: r.sum.Table}, anyRow)
-	return cmp.Or(err, r.lookBack(q, part, part.Relays))
+	return cmp.Or(err, r.listUsual(q, graded, part), r.lookBack(q, part, part.Relays))
+}
+
+// listUsual fills in the part's Usual, from its Graded.
+func (r *reading) listUsual(q Question, filter collapse.Filter, part *Part) error {
+	pairs := map[Pair]bool{}
+	for i := range part.Graded {
+		if bucket, timed := part.Graded[i].Target.Grade().Bucket(); timed && bucket >= int(hop.LeastUsualBar) {
+			pairs[part.Graded[i].Pair] = true
+		}
+	}
+	if len(pairs) == 0 {
+		return nil
+	}
+	from := history.Floor(q.From-history.TenMinutes, history.Minute)
+	if from < r.catalog.Fine {
+		from = history.Floor(from, history.Hour)
+	}
+	r.sum.Reset()
+	err := r.gather(new(history.Totals), filter, from, q.From)
+	part.Usual = r.edges(counted{Table: r.sum.Table}, func(p *collapse.Path, caller hop.Party) bool { return pairs[NewPair(caller.Service(), p.Callee)] })
+	return err
 }
 
 // clients sums the requests that went through a middlebox, or ended there, by client. Those that

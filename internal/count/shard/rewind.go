@@ -19,8 +19,8 @@ const (
 	// keptMoveBytes bounds the moves kept by one copy of all the shards. A redeploy makes
 	// about 1 MB a second, and the worst burst of corrections 12 MB.
 	keptMoveBytes = 32 << 20
-	// maxRewoundCrates bounds what one reading unpacks to leave moves out.
-	maxRewoundCrates = 16
+	// maxRewoundSpillFiles bounds what one reading unpacks to leave moves out.
+	maxRewoundSpillFiles = 16
 )
 
 // Moves has the number of each flow log's last move, or zero. A move takes flows from
@@ -177,7 +177,7 @@ func (s *state) movesLocked(limit Moves) (has Moves, undo []keptMove) {
 }
 
 // rewind takes moves out of the reading's picture, and out of has. It does nothing if
-// one of their windows is sealed, or they are in too many crates. The reading's watermarks retreat to where they were.
+// one of their windows is sealed, or they are in too many spill files. The reading's watermarks retreat to where they were.
 func (r *reading) rewind(undo []keptMove, has Moves) error {
 	lists, first := make([][]amendment, len(undo)), r.rewound
 	aside := allWindows
@@ -197,8 +197,8 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 	if first < r.catalog.Sealed || aside < r.own.published.final {
 		return nil
 	}
-	crates := r.live.cratesWith(lists)
-	if len(crates) > maxRewoundCrates {
+	spillFiles := r.live.spillFilesWith(lists)
+	if len(spillFiles) > maxRewoundSpillFiles {
 		return nil
 	}
 	for _, move := range undo {
@@ -216,7 +216,7 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 		return nil
 	}
 	r.live = slices.Clone(r.live)
-	for _, at := range slices.Backward(crates) {
+	for _, at := range slices.Backward(spillFiles) {
 		ps, err := r.live[at].unpack(0, allWindows)
 		if err != nil {
 			return err
@@ -232,11 +232,11 @@ func (r *reading) rewind(undo []keptMove, has Moves) error {
 	return nil
 }
 
-// cratesWith returns, in order, the places of the crates that have an amendment's window.
-func (ps piles) cratesWith(lists [][]amendment) (places []int) {
+// spillFilesWith returns, in order, the places of the spill files that have an amendment's window.
+func (ps segments) spillFilesWith(lists [][]amendment) (places []int) {
 	for _, list := range lists {
 		for i := range list {
-			if ps.crated(list[i].window) {
+			if ps.spilled(list[i].window) {
 				places = append(places, ps.search(list[i].window))
 			}
 		}

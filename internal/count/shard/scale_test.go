@@ -75,7 +75,7 @@ func BenchmarkManyLogs(b *testing.B) {
 	}
 	r := d.start(b)
 	apply := func(steps ...[]byte) {
-		r.onLane(func() {
+		r.onExecutor(func() {
 			for _, step := range steps {
 				r.Apply(0, step)
 			}
@@ -86,7 +86,7 @@ func BenchmarkManyLogs(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
-				r.onLane(func() { r.state.Store(r.newState()) })
+				r.onExecutor(func() { r.state.Store(r.newState()) })
 				apply(slices.Concat(rounds[:i+1]...)...)
 				b.StartTimer()
 				apply(rounds[i+1]...)

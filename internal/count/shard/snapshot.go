@@ -20,17 +20,18 @@ import (
 // snapshotVersion 1 has rows in their old form, and up to 2 there are only flows. Up to 3 all are on the main shelf.
 const snapshotVersion = 4
 
-// A snapshot is a header and then a frame for each pile, class by class: live flows, late flows, and the uncounted.
+// A snapshot is a header and then a frame for each segment, class by class: live flows, late flows, and the uncounted.
 type snapshotHeader struct {
-	Version         int
-	Shard, Shards   int
-	Logs            []progress
-	Catalog         history.Catalog
-	Live, Late      int
-	Unfinished      piece.Joiner  `cbor:",omitempty"`
-	Uncounted       []classFrames `cbor:",omitempty"`
-	UncountedBefore hop.Window    `cbor:",omitempty"`
-	LoggedBefore    hop.Window    `cbor:",omitempty"`
+	Version           int
+	Shard, Shards     int
+	Logs              []progress
+	Catalog           history.Catalog
+	Live, Late        int
+	Unfinished        piece.Joiner  `cbor:",omitempty"`
+	Uncounted         []classFrames `cbor:",omitempty"`
+	UncountedBefore   hop.Window    `cbor:",omitempty"`
+	LoggedBefore      hop.Window    `cbor:",omitempty"`
+	InterruptedBefore hop.Window    `cbor:",omitempty"`
 }
 
 // classFrames says how many frames of a class follow.
@@ -39,7 +40,7 @@ type classFrames struct {
 	Frames int
 }
 
-// Snapshot pins the piles, so it copies nothing.
+// Snapshot pins the segments, so it copies nothing.
 func (m *Machine) Snapshot() replica.Snapshot {
 	s := m.state.Load()
 	s.mu.Lock()
@@ -67,7 +68,10 @@ func (m *Machine) Snapshot() replica.Snapshot {
 
 // headerLocked returns the header of a snapshot that knows no flow log.
 func (m *Machine) headerLocked(s *state) snapshotHeader {
-	return snapshotHeader{Version: snapshotVersion, Shard: m.config.Shard, Shards: m.config.Shards, Catalog: *s.catalog, UncountedBefore: s.uncountedBefore, LoggedBefore: s.loggedBefore}
+	return snapshotHeader{
+		Version: snapshotVersion, Shard: m.config.Shard, Shards: m.config.Shards, Catalog: *s.catalog,
+		UncountedBefore: s.uncountedBefore, LoggedBefore: s.loggedBefore, InterruptedBefore: s.interruptedBefore,
+	}
 }
 
 // allWindows comes after every window.
@@ -78,7 +82,7 @@ func writeSnapshot(w io.Writer, header snapshotHeader, lists classes, end hop.Wi
 	for _, list := range lists {
 		frames := 0
 		for _, p := range list.in(0, list.cutAt(end)) {
-			if p.crate == nil {
+			if p.spillFile == nil {
 				frames++
 			} else if err := p.frames(0, list.cutAt(end), nil, func([]byte) error { frames++; return nil }); err != nil {
 				return err
@@ -160,9 +164,9 @@ func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
 		return fmt.Errorf("the snapshot is of shard %d", header.Shard)
 	}
 	s.logs, s.unfinished, s.uncountedBefore = header.Logs, header.Unfinished, header.UncountedBefore
-	s.loggedBefore = header.LoggedBefore
+	s.loggedBefore, s.interruptedBefore = header.LoggedBefore, header.InterruptedBefore
 	s.setCatalog(&header.Catalog)
-	return header.readPiles(r, func(w hop.Window, c class, rows counts) error {
+	return header.readSegments(r, func(w hop.Window, c class, rows counts) error {
 		if err := s.addLocked(w, c, false, rows); err != nil { // Nobody else has s yet.
 			return err
 		}
@@ -172,8 +176,8 @@ func (m *Machine) readSnapshot(s *state, r *bufio.Reader) error {
 	})
 }
 
-// readPiles reads the frames that follow the header.
-func (header *snapshotHeader) readPiles(r *bufio.Reader, add func(hop.Window, class, counts) error) error {
+// readSegments reads the frames that follow the header.
+func (header *snapshotHeader) readSegments(r *bufio.Reader, add func(hop.Window, class, counts) error) error {
 	var frame bytes.Buffer
 	readRows := hop.ReadRows
 	if header.Version == 1 {
@@ -184,7 +188,7 @@ func (header *snapshotHeader) readPiles(r *bufio.Reader, add func(hop.Window, cl
 			if err := readFrame(r, &frame); err != nil {
 				return err
 			}
-			w, c, err := decodePile(frame.Bytes(), readRows)
+			w, c, err := decodeSegment(frame.Bytes(), readRows)
 			if err == nil && list.Class.Shelf != hop.Parked && !c.valid() { // A backup may have changes to parked rows.
 				err = hop.ErrMalformed
 			}
@@ -204,7 +208,7 @@ func (c counts) valid() bool {
 	return !slices.ContainsFunc(c.rows, invalid) && !slices.ContainsFunc(c.proxied, invalid)
 }
 
-func decodePile(frame []byte, readRows func(*packed.Reader, []hop.Row) []hop.Row) (w hop.Window, c counts, err error) {
+func decodeSegment(frame []byte, readRows func(*packed.Reader, []hop.Row) []hop.Row) (w hop.Window, c counts, err error) {
 	r := packed.Reader{Rest: frame}
 	w = hop.Window(r.Uint())
 	for _, rows := range []*[]hop.Row{&c.rows, &c.proxied} {

@@ -16,18 +16,18 @@ import (
 )
 
 const (
-	// spillBlockRows sizes the pieces that a spilled pile is read in: about 300 bytes, for
+	// spillBlockRows sizes the pieces that a spilled segment is read in: about 300 bytes, for
 	// an index of 1.6% of the memory that spilling frees. A look-back reads one in each window.
 	spillBlockRows = 64
 	// spillBatch is how many blocks are read or written at once.
 	spillBatch = 256
 )
 
-// errSpill marks a spilled pile that can't be read back. The node then stops, and a
-// restart rebuilds the pile from the snapshot and the log.
+// errSpill marks a spilled segment that can't be read back. The node then stops, and a
+// restart rebuilds the segment from the snapshot and the log.
 var errSpill = errors.New("a window that was moved to disk can't be read back")
 
-// A spill is a pile's counts in a scratch file. The file is never synced and never
+// A spill is a segment's counts in a scratch file. The file is never synced and never
 // outlives the process: its index and checksums are here, and snapshots copy its rows.
 type spill struct {
 	dir      *spillDir
@@ -35,7 +35,7 @@ type spill struct {
 	file     platform.File // Nil unless it is kept open.
 	blocks   []spillBlock
 	proxied  spillBlock
-	versions atomic.Int32 // The versions of its pile that are in use.
+	versions atomic.Int32 // The versions of its segment that are in use.
 }
 
 // A spillDir is where a state's spills go. Opening a file costs several times as much as
@@ -53,8 +53,8 @@ type spillBlock struct {
 	size, sum uint32
 }
 
-// writeSpill writes all of a pile's counts, and holds only a batch of them at a time.
-func writeSpill(dir *spillDir, p *pile) (*spill, error) {
+// writeSpill writes all of a segment's counts, and holds only a batch of them at a time.
+func writeSpill(dir *spillDir, p *segment) (*spill, error) {
 	proxied, err := p.appendProxied(nil)
 	if err != nil {
 		return nil, err

@@ -30,8 +30,8 @@ type marks struct {
 	published          published
 }
 
-// A state is all that a snapshot replaces. Only the group's lane changes it, apart
-// from marks, so that lane reads it without the lock.
+// A state is all that a snapshot replaces. Only the group's executor changes it, apart
+// from marks, so that executor reads it without the lock.
 type state struct {
 	shard  int
 	spills *spillDir
@@ -47,19 +47,20 @@ type state struct {
 	logs    []progress // By log number.
 	moves   keptMoves
 	// Live has the windows from catalog.Sealed on, so a few that are already final.
-	live, late piles
+	live, late segments
 	// Aside has the classes that are not on the main shelf.
 	aside classes
-	// Uncounted has the classes that are in no total of flows. Their piles have no evidence.
-	// No window from loggedBefore on has rows of access logs, in a pile or in history, and none from
-	// uncountedBefore on has witnesses or undirected flows.
+	// Uncounted has the classes that are in no total of flows. Their segments have no evidence.
+	// No window from loggedBefore on has rows of access logs, in a segment or in history, and none from
+	// uncountedBefore on has witnesses or undirected flows. None from interruptedBefore on has replies that broke off.
 	uncounted                     classes
 	uncountedBefore, loggedBefore hop.Window
+	interruptedBefore             hop.Window
 	catalog                       *history.Catalog
 	seen                          lastSeens
 	marks                         marks
-	resident                      int // The weight of all piles.
-	loosened                      int // The piles made since packLocked last looked.
+	resident                      int // The weight of all segments.
+	loosened                      int // The segments made since packLocked last looked.
 }
 
 // marksLocked brings the watermarks up to date with view, which may be nil.
@@ -134,13 +135,16 @@ func (s *state) addLocked(w hop.Window, c class, move bool, change counts) error
 
 // mergeLocked is addLocked for any window.
 func (s *state) mergeLocked(w hop.Window, c class, move bool, change counts) error {
+	if c.Grade&^hop.Sampled == hop.Interrupted {
+		s.interruptedBefore = max(s.interruptedBefore, w+1)
+	}
 	if c.Kind.Logged() {
 		s.loggedBefore = max(s.loggedBefore, w+1)
 	} else if c.Kind != hop.Flow && !c.Kind.ByPort() {
 		s.uncountedBefore = max(s.uncountedBefore, w+1)
 	}
-	list := s.piles(c)
-	if list.crated(w) {
+	list := s.segments(c)
+	if list.spilled(w) {
 		if err := s.uncrateLocked(list, list.search(w)); err != nil {
 			return err
 		}
@@ -148,7 +152,7 @@ func (s *state) mergeLocked(w hop.Window, c class, move bool, change counts) err
 	at := list.search(w)
 	switch {
 	case at == len(*list) || (*list)[at].window != w:
-		*list = slices.Insert(*list, at, newPile(w))
+		*list = slices.Insert(*list, at, newSegment(w))
 		s.loosened++
 	case (*list)[at].refs.Load() > 1:
 		s.replaceLocked(&(*list)[at], (*list)[at].clone())
@@ -160,21 +164,22 @@ func (s *state) mergeLocked(w hop.Window, c class, move bool, change counts) err
 		p.countStamp = s.stamp
 	}
 	s.resident -= p.weight()
-	if !c.Late && c.Shelf == hop.Main && !move && at > 0 && (*list)[at-1].window == w-1 && (*list)[at-1].crate == nil && p.spilled == nil {
+	if !c.Late && c.Shelf == hop.Main && !move && at > 0 && (*list)[at-1].window == w-1 && (*list)[at-1].spillFile == nil && p.spilled == nil {
 		p.follow(&(*list)[at-1].tally, len(change.rows), &s.merger)
 	}
 	err := p.add(change, &s.merger)
 	s.resident += p.weight()
+	s.rematchLocked(w, c, change.rows)
 	return err
 }
 
-func (s *state) replaceLocked(place **pile, next *pile) {
+func (s *state) replaceLocked(place **segment, next *segment) {
 	s.resident += next.weight() - (*place).weight()
 	(*place).release()
 	*place = next
 }
 
-// shrink spills piles until what is left in memory fits in limit rows.
+// shrink spills segments until what is left in memory fits in limit rows.
 func (s *state) shrink(limit int) error {
 	for s.resident > limit {
 		coldest := s.nextToSpill()
@@ -191,10 +196,10 @@ func (s *state) shrink(limit int) error {
 	return nil
 }
 
-// nextToSpill returns the pile that changed longest ago, among those that take at least a
+// nextToSpill returns the segment that changed longest ago, among those that take at least a
 // quarter as much memory as any. Spilling writes a whole window, so it must free enough to
 // be rare, even while every window gets a few changes with each step.
-func (s *state) nextToSpill() (coldest **pile) {
+func (s *state) nextToSpill() (coldest **segment) {
 	most := 0
 	for _, list := range s.lists() {
 		for _, p := range *list {
@@ -211,11 +216,11 @@ func (s *state) nextToSpill() (coldest **pile) {
 	return coldest
 }
 
-// setCatalog replaces the catalog, and drops the piles that it has sealed or expired.
+// setCatalog replaces the catalog, and drops the segments that it has sealed or expired.
 func (s *state) setCatalog(c *history.Catalog) {
 	s.mu.Lock()
 	s.catalog = c
-	var dropped piles
+	var dropped segments
 	for class, list := range s.lists() {
 		end := c.Sealed
 		if class.Late {
@@ -225,8 +230,8 @@ func (s *state) setCatalog(c *history.Catalog) {
 		}
 		dropped = append(dropped, s.dropLocked(list, end)...)
 	}
-	s.uncounted = slices.DeleteFunc(s.uncounted, func(list classPiles) bool { return len(list.piles) == 0 })
-	s.aside = slices.DeleteFunc(s.aside, func(list classPiles) bool { return len(list.piles) == 0 })
+	s.uncounted = slices.DeleteFunc(s.uncounted, func(list classSegments) bool { return len(list.segments) == 0 })
+	s.aside = slices.DeleteFunc(s.aside, func(list classSegments) bool { return len(list.segments) == 0 })
 	s.mu.Unlock()
 	dropped.release()
 }
@@ -237,8 +242,8 @@ func (s *state) setSeen(seen lastSeens) {
 	s.seen = seen
 }
 
-// dropLocked takes out the piles before w, for the caller to release.
-func (s *state) dropLocked(list *piles, w hop.Window) piles {
+// dropLocked takes out the segments before w, for the caller to release.
+func (s *state) dropLocked(list *segments, w hop.Window) segments {
 	n := list.search(w)
 	dropped := slices.Clone((*list)[:n])
 	for _, p := range dropped {
@@ -250,10 +255,10 @@ func (s *state) dropLocked(list *piles, w hop.Window) piles {
 	return dropped
 }
 
-// retire frees the piles once their readers are done, and refuses new readers.
+// retire frees the segments once their readers are done, and refuses new readers.
 func (s *state) retire() {
 	s.mu.Lock()
-	var dropped piles
+	var dropped segments
 	for _, list := range s.lists() {
 		dropped, *list = append(dropped, *list...), nil
 	}

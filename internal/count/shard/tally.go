@@ -141,18 +141,26 @@ func (t *tally) seed(before *tally, m *merger) {
 
 // flips returns the hops that a change would give their first flow, or leave without any.
 func (t *tally) flips(change collapse.Hops) (keys []hop.Key) {
-	lists := append(append(make([]collapse.Hops, 0, 8), t.rows), t.amends...)
+	had := t.cursor()
 	for i, k := range change.Keys {
-		var flows int64
-		for j := range lists {
-			list := &lists[j]
-			if *list = list.From(k); list.Len() > 0 && list.Keys[0] == k {
-				flows += list.Counts[0].Flows
-			}
-		}
-		if (flows == 0) != (flows+change.Counts[i].Flows == 0) {
+		if flows := had.count(k).Flows; (flows == 0) != (flows+change.Counts[i].Flows == 0) {
 			keys = append(keys, k)
 		}
 	}
 	return keys
+}
+
+// A cursor looks up rising keys in a tally. The zero one has no rows.
+type cursor []collapse.Hops
+
+func (t *tally) cursor() cursor { return append(append(make(cursor, 0, 8), t.rows), t.amends...) }
+
+func (c cursor) count(k hop.Key) (sum hop.Count) {
+	for i := range c {
+		list := &c[i]
+		if *list = list.From(k); list.Len() > 0 && list.Keys[0] == k {
+			sum = sum.Plus(list.Counts[0])
+		}
+	}
+	return sum
 }

@@ -20,7 +20,7 @@ func TestEveryVersionOfALargeWindowKeepsItsCounts(t *testing.T) {
 		s, random := newScenario(t, Config{ResidentRows: resident}), rand.New(rand.NewPCG(uint64(seed), 3))
 		s.a.state.Load().merger.cheap = 0
 		type version struct {
-			pinned piles
+			pinned segments
 			want   []hop.Row
 		}
 		var versions []version
@@ -41,13 +41,13 @@ func TestEveryVersionOfALargeWindowKeepsItsCounts(t *testing.T) {
 			}
 		}
 		for _, v := range versions {
-			checkPile(t, v.pinned[0], v.want, random)
+			checkSegment(t, v.pinned[0], v.want, random)
 			v.pinned.release()
 		}
 	}
 }
 
-func checkPile(t *testing.T, p *pile, want []hop.Row, random *rand.Rand) {
+func checkSegment(t *testing.T, p *segment, want []hop.Row, random *rand.Rand) {
 	t.Helper()
 	var proxied []hop.Row
 	var evidence []hop.Key

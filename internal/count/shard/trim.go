@@ -30,7 +30,7 @@ func (m *Machine) proposeTrim(catalog *history.Catalog, view *control.View) {
 	m.group.Propose(packed.Append([]byte{trimMarker}, uint64(trimmed)), func([]byte, error) { m.announcing = false })
 }
 
-// applyTrim reports whether an entry is a trim. The files go at the keeper's next turn.
+// applyTrim reports whether an entry is a trim. The files go at the compactor's next turn.
 func (m *Machine) applyTrim(s *state, entry []byte) bool {
 	if len(entry) == 0 || entry[0] != trimMarker {
 		return false

@@ -49,7 +49,7 @@ func (r *reading) listUnrelated(q Question, part *Part, moves []keptMove) error 
 		switch {
 		case a.window < r.own.settled: // Leaving it out would lower the watermarks.
 			return true
-		case r.live.crated(a.window), a.class.Shelf != hop.Main:
+		case r.live.spilled(a.window), a.class.Shelf != hop.Main:
 			return true
 		case a.class.Kind != hop.Flow || at == len(r.live) || r.live[at].window != a.window:
 			return false

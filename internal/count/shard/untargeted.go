@@ -27,6 +27,6 @@ func (m *Machine) reportUntargeted(s *state) {
 	m.files.Do(func() {
 		before, err := m.store.UntargetedBefore(catalog)
 		m.report(s, err)
-		m.group.Lane().Do(func() { s.survey = targetSurvey{err == nil, before} })
+		m.group.Executor().Do(func() { s.survey = targetSurvey{err == nil, before} })
 	})
 }

@@ -62,7 +62,7 @@ func windowRowsOf(at hop.Window, t collapse.Table) WindowRows {
 
 // nextWithRows returns the first window from a given one on that may have rows, or one past all others.
 func (r *reading) nextWithRows(from hop.Window) hop.Window {
-	live := append(classes{{piles: r.pinned}}, r.uncounted...)
+	live := append(classes{{segments: r.pinned}}, r.uncounted...)
 	return min(r.catalog.NextWithRows(from), append(live, r.aside...).firstToSeal(from), hop.Forever.Window())
 }
 

@@ -117,6 +117,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 		s.noteHearing(src, r, b, clock)
 		reached = src.reachedBy(r, b)
 	}
+	contradicted := s.contradictsRun(src, r, b, clock)
 	if b.Seq == 0 {
 		hearHeartbeat(src, r, b, s.Uptime)
 	} else {
@@ -145,7 +146,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 	}
 	src.Infer(s.Clock, s.Settings.Slack)
 	s.watch(src, &before, r, b)
-	s.readClock(src, b, f)
+	s.readClock(src, b, f, clock, contradicted)
 	if s.lagsForGood(src, b, clock) && before.State == api.SourceActive { // Its progress is no advance.
 		src.AdvancedAt, src.RetireAt, src.Grace = before.AdvancedAt, before.RetireAt, before.Grace
 	}
@@ -195,12 +196,7 @@ func (s *state) reachedBefore(r *run, b *wire.Batch) hop.Time {
 	if s.replaying() {
 		return r.unbroken().Latest
 	}
-	for i := r.Stored.search(b.Seq) - 1; i >= 0; i-- {
-		if r.Stored[i].Latest != 0 {
-			return r.Stored[i].Latest
-		}
-	}
-	return hop.Time(b.WatchingSince)
+	return cmp.Or(r.Stored.latestBefore(b.Seq), hop.Time(b.WatchingSince))
 }
 
 // newest returns the latest time that a request speaks of, or clock if it has none.
@@ -277,10 +273,27 @@ func records(b *wire.Batch) progress.Span {
 	return progress.Span{From: hop.Time(b.Earliest), To: hop.Time(b.Latest) + 1}
 }
 
-func (s *state) readClock(src *source, b *wire.Batch, f fate) {
+// contradictsRun reports whether a batch that is about to be stored has a clock from before the flows of an earlier seq.
+// The entry's clock is no earlier than the batch's arrival, so the sender's clock read at most that plus the offset.
+func (s *state) contradictsRun(src *source, r *run, b *wire.Batch, clock hop.Time) bool {
+	offset, tolerance := time.Duration(b.Clock-zeroOffset), s.Settings.ClockTolerance
+	if b.Clock >= HeldUpClock || offset >= -tolerance || b.Seq == 0 || s.Version < version7 {
+		return false
+	}
+	earlier := r.Stored.latestBefore(b.Seq)
+	return earlier > src.Foretold && progress.Contradicts(clock.Add(offset), earlier, clock, tolerance)
+}
+
+func (s *state) readClock(src *source, b *wire.Batch, f fate, clock hop.Time, contradicted bool) {
+	if latest := hop.Time(b.Latest); latest > clock.Add(s.Settings.ClockTolerance) && s.Version >= version7 {
+		src.Foretold = max(src.Foretold, latest)
+	}
 	if b.Clock < 0 {
 		reading := progress.Reading{Offset: time.Duration(b.Clock - zeroOffset), Records: records(b), Repeat: !f.isNew(), Replayed: s.replaying()}
-		reading.HeldUp, reading.Measured = b.Clock == HeldUpClock, b.ClockSlow
+		reading.HeldUp, reading.Measured = b.Clock == HeldUpClock, b.ClockSlow || contradicted
+		if s.Version >= version7 {
+			reading.Stored = clock
+		}
 		s.note(control.NewNotice(control.ClockSkew, src.Name, src.Skew.Read(reading, s.Uptime, s.Settings.ClockTolerance)))
 	}
 }

@@ -41,7 +41,7 @@ func (t *BulkTurn) give() {
 	}
 }
 
-// awaitBulkTurn is called on the worker's lane as a seek takes in changes, with how many it has so far.
+// awaitBulkTurn is called on the worker's executor as a seek takes in changes, with how many it has so far.
 func (w *worker) awaitBulkTurn(changes int) {
 	cfg := &w.l.m.cfg
 	m := cfg.Env.Memory()

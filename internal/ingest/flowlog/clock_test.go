@@ -18,9 +18,26 @@ func (c *incident) clocked(seq, ahead int) wire.Header {
 }
 
 // probe sends a batch a second, each with a flow of that second, and lets a minute pass.
+// Its seqs fall, so that none contradicts an earlier one, and only the offsets can tell.
 func (c *incident) probe(refusing bool, ahead ...int) {
 	for i, ms := range ahead {
-		c.send(c.clocked(i+1, ms), saved, c.clock)
+		c.send(c.clocked(len(ahead)-i, ms), saved, c.clock)
+		c.pass(1, refusing)
+	}
+	c.pass(60, false)
+}
+
+// soundProbe is like probe, but its clock is right: its seqs rise in the order of sending, and each flow is of that second.
+func (c *incident) soundProbe(refusing bool, ahead ...int) {
+	sent := make([]int, len(ahead))
+	for i, ms := range ahead {
+		sent[i] = (c.clock+i)*1000 + ms
+	}
+	order := slices.Sorted(slices.Values(sent))
+	for i, ms := range ahead {
+		place := slices.Index(order, sent[i])
+		order[place] = -1
+		c.send(c.clocked(place+1, ms), saved, sent[i]/1000)
 		c.pass(1, refusing)
 	}
 	c.pass(60, false)
@@ -51,14 +68,17 @@ func TestDelaysDoNotPassForASlowClock(t *testing.T) {
 		"a last batch is held":        {false, []int{-3, -9000}},
 		"a start behind a long queue": {false, []int{-2100, -3500, -5200, -8000, -12000, -11000, -9400, -7000, -4100, -1900, -300}},
 		"a queue that lasts a minute": {false, slices.Concat(inTime, slices.Repeat([]int{-1300, -2400, -4000}, 20), inTime)},
+		"a queue that pauses":         {false, []int{-3, -1300, -2200, -3000, -3010, -3020, -3000, -1700, -3}},
 		"the last batches are held":   {false, []int{-3, -3100, -2100, -1100}},
 		"a long overload":             {true, slices.Concat(inTime, slices.Repeat([]int{-2000}, 90), inTime)},
 		"a start in an overload":      {true, slices.Concat(slices.Repeat([]int{-2000}, 90), inTime)},
 	} {
 		t.Run(name, func(t *testing.T) {
-			log := newIncident(t, 0)
-			log.probe(c.refusing, c.ahead...)
-			log.wantSkew("")
+			for _, probe := range []func(*incident, bool, ...int){(*incident).probe, (*incident).soundProbe} {
+				log := newIncident(t, 0)
+				probe(log, c.refusing, c.ahead...)
+				log.wantSkew("")
+			}
 		})
 	}
 }
@@ -139,10 +159,25 @@ func TestAStalledNodeNeitherHidesASlowClockNorBlamesARightOne(t *testing.T) {
 func TestAClockThatItsSenderFoundSlowIsMarkedHoweverUnevenTheDelays(t *testing.T) {
 	c := newIncident(t, 0)
 	for i, ms := range slices.Concat(slices.Repeat([]int{-3}, 8), []int{-3010, -3400, -3900, -3150}, slices.Repeat([]int{-3}, 12)) {
-		h := c.clocked(i+1, ms)
+		h := c.clocked(24-i, ms)
 		h.ClockSlow = i >= 9 // The sender learns of it late, and is late to learn that it has ended.
 		c.send(h, saved, c.clock)
 		c.pass(1, false)
 	}
+	c.wantSkew("1000-1020")
+}
+
+func TestARequestInTimeDoesNotClearTheSlowOnesThatItOvertook(t *testing.T) {
+	c := newIncident(t, 0)
+	c.pass(9, false)
+	c.send(c.clocked(1, -3), saved, 1009)
+	c.send(c.clocked(2, -3000), saved, 1006) // The clock has been set back.
+	c.pass(5, false)
+	c.send(c.clocked(4, -3), saved, 1014)
+	c.send(c.clocked(3, -3500), saved, 1010)
+	c.pass(10, false)
+	c.send(c.clocked(5, -3500), saved, 1020) // This one was only delayed.
+	c.send(c.clocked(6, -3), saved, 1024)
+	c.pass(60, false)
 	c.wantSkew("1000-1020")
 }

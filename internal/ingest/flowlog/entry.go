@@ -92,10 +92,17 @@ func (b *storedBatch) checksum() uint32 {
 	return binary.LittleEndian.Uint32(b.sum)
 }
 
+// Restamp writes into a copy of a batch what its first node has made of its progress and its clock.
+func Restamp(data []byte, b *wire.Batch) {
+	if wire.Restamp(data, b.CompleteBefore, b.Clock); b.ClockSlow {
+		wire.SetClockSlow(data)
+	}
+}
+
 // appendBatch adds a checked batch to an entry, with the clock that b has now.
 func appendBatch(entry, data []byte, b *wire.Batch) []byte {
 	entry = wire.AppendFrame(entry, data)
-	wire.Restamp(entry[len(entry)-len(data):], b.CompleteBefore, b.Clock)
+	Restamp(entry[len(entry)-len(data):], b)
 	return binary.LittleEndian.AppendUint32(entry, b.Checksum())
 }
 
@@ -139,8 +146,8 @@ type command struct {
 	// Drop is the ID of a slot move that has ended.
 	Drop uint64 `cbor:",omitempty"`
 	// Look asks for the ticket of an order about the source that it names. Ticket goes with Source.
-	Look   string       `cbor:",omitempty"`
-	Ticket *once.Ticket `cbor:",omitempty"`
+	Look   string               `cbor:",omitempty"`
+	Ticket *once.IdempotencyKey `cbor:",omitempty"`
 }
 
 func (c command) encode() []byte { return codec.Append([]byte{commandEntry}, c) }

@@ -1,9 +1,9 @@
 package flowlog
 
-// fetchLanes is how many reads of one log may wait for the disk at once.
-const fetchLanes = 4
+// fetchExecutors is how many reads of one log may wait for the disk at once.
+const fetchExecutors = 4
 
-// A fetch is a block's entries on their way from the disk. It belongs to the worker's lane.
+// A fetch is a block's entries on their way from the disk. It belongs to the worker's executor.
 // An entry that can't be read is left out, so its error comes up when it is needed.
 type fetch struct {
 	block   uint64
@@ -12,16 +12,16 @@ type fetch struct {
 	done    func()
 }
 
-// fetch starts to read a block on lanes of their own. Meanwhile the worker goes on counting.
+// fetch starts to read a block on executors of their own. Meanwhile the worker goes on counting.
 func (w *worker) fetch(k block) *fetch {
-	for len(w.fetchers) < fetchLanes {
-		w.fetchers = append(w.fetchers, w.l.m.cfg.Env.NewLane("fetch"))
+	for len(w.fetchers) < fetchExecutors {
+		w.fetchers = append(w.fetchers, w.l.m.cfg.Env.NewExecutor("fetch"))
 	}
 	f := &fetch{block: k.First, entries: map[uint64][]byte{}, missing: k.Last - k.First + 1}
 	for index := k.First; index <= k.Last; index++ {
-		w.fetchers[index%fetchLanes].Do(func() {
+		w.fetchers[index%fetchExecutors].Do(func() {
 			entry, err := w.reader.group.ReadEntry(index, nil)
-			w.lane.Do(func() {
+			w.executor.Do(func() {
 				if err == nil {
 					f.entries[index] = entry
 				}
@@ -34,10 +34,10 @@ func (w *worker) fetch(k block) *fetch {
 	return f
 }
 
-// await runs use in a later turn of the worker's lane, while its reader holds the entries.
+// await runs use in a later turn of the worker's executor, while its reader holds the entries.
 func (w *worker) await(f *fetch, use func()) {
 	if f.done = func() { w.holding(f.entries, use) }; f.missing == 0 {
-		w.lane.Do(f.done)
+		w.executor.Do(f.done)
 	}
 }
 

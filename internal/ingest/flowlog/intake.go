@@ -111,7 +111,7 @@ func (in *intake) gather(data []byte, b *wire.Batch, a arrival, done func(wire.R
 			waiters: make([]waiter, 0, in.lastBatches+in.lastBatches/4+1),
 		}
 		in.open = g
-		in.l.m.group.Lane().After(in.wait(a), func() { in.flush(g) })
+		in.l.m.group.Executor().After(in.wait(a), func() { in.flush(g) })
 	}
 	in.recent[in.arrivals%len(in.recent)] = a
 	in.arrivals++
@@ -173,7 +173,7 @@ func (in *intake) flushNow() {
 func (in *intake) closeEarly() {
 	g := in.open
 	in.close()
-	in.l.m.group.Lane().Do(func() { in.propose(g) })
+	in.l.m.group.Executor().Do(func() { in.propose(g) })
 }
 
 func (in *intake) propose(g *gathering) {

@@ -34,7 +34,7 @@ const (
 )
 
 // A leader is one spell of leading a flow log. Apart from intake and the workers, it
-// belongs to the group's lane.
+// belongs to the group's executor.
 type leader struct {
 	m           *Machine
 	intake      intake
@@ -98,7 +98,7 @@ func (l *leader) stop() {
 	}
 }
 
-// post runs f on the group's lane, if this spell still lasts by then.
+// post runs f on the group's executor, if this spell still lasts by then.
 func (l *leader) post(f func()) { l.after(0, f) }
 
 func (l *leader) after(d time.Duration, f func()) {
@@ -108,15 +108,15 @@ func (l *leader) after(d time.Duration, f func()) {
 		}
 	}
 	if d == 0 {
-		l.m.group.Lane().Do(guarded)
+		l.m.group.Executor().Do(guarded)
 	} else {
-		l.m.group.Lane().After(d, guarded)
+		l.m.group.Executor().After(d, guarded)
 	}
 }
 
 func (l *leader) now() time.Duration { return l.m.cfg.Env.Uptime() }
 
-// layout is safe from any lane.
+// layout is safe from any executor.
 func (l *leader) layout() hop.Layout { return *l.newestLayout.Load() }
 
 func (l *leader) tick() {
@@ -184,7 +184,7 @@ func (l *leader) conditions(view *control.View) conditions {
 	c.correcting = l.corrections.lag() > maxPassGap && (l.workers.indexers() == 1 || l.m.cfg.Env.Memory().Tight())
 	c.clock, _ = l.m.cfg.Cluster.Clock()
 	c.slack = view.Settings.Slack
-	c.roll = l.m.state.roll(l.intake.roll, l.m.cfg.Env.Memory().Scale(maxSources)) // Only this lane sets it.
+	c.roll = l.m.state.roll(l.intake.roll, l.m.cfg.Env.Memory().Scale(maxSources)) // Only this executor sets it.
 	switch err := l.m.cfg.Cluster.Pressure(); {
 	case err != nil:
 		c.stopped, c.full = api.Errorf(api.CodeOverloaded, "%v", err), true

@@ -23,10 +23,10 @@ import (
 type takeover struct {
 	*testing.T
 	platform.Env
-	world   *sim.World
-	lane    platform.Lane
-	machine *Machine
-	entries [][]byte
+	world    *sim.World
+	executor platform.Executor
+	machine  *Machine
+	entries  [][]byte
 	// Entry compacted can't be read, and failedReads counts the attempts.
 	compacted, failedReads uint64
 	// applied is the shard's last step, and released the greatest OldestPosition reported.
@@ -41,7 +41,7 @@ type takeover struct {
 func takeOver(t *testing.T) *takeover {
 	c := &takeover{T: t, world: sim.NewWorld(1), entries: [][]byte{nil}, applied: 3}
 	c.Env, _ = c.world.Node("a").Boot()
-	c.lane = c.Env.NewLane("log")
+	c.executor = c.Env.NewExecutor("log")
 	c.machine = New(c, Config{Env: c, Cluster: c, FoundingLogs: 1, FoundingShards: 1, Counters: new(Counters)})
 	for seq := range uint64(3) {
 		data := new(wire.Encoder).Append(nil, batch("a", seq+1), []wire.Flow{{Time: int64(at(0))}})
@@ -50,7 +50,7 @@ func takeOver(t *testing.T) *takeover {
 		c.commit(entry)
 		c.commit(command{Count: &countCommand{At: mark{Position: lease.Position(10 + 10*seq), Fixed: at(10)}}}.encode())
 	}
-	c.lane.Do(func() { c.machine.Lead(true) })
+	c.executor.Do(func() { c.machine.Lead(true) })
 	return c
 }
 
@@ -59,26 +59,26 @@ func (c *takeover) commit(entry []byte) []byte {
 	return c.machine.Apply(uint64(len(c.entries)-1), entry)
 }
 
-// A slowLane takes two seconds over each piece of work.
-type slowLane struct {
-	platform.Lane
+// A slowExecutor takes two seconds over each piece of work.
+type slowExecutor struct {
+	platform.Executor
 	env  platform.Env
 	free time.Duration
 }
 
-func (l *slowLane) Do(f func()) {
+func (l *slowExecutor) Do(f func()) {
 	l.free = max(l.free, l.env.Uptime()) + 2*time.Second
 	l.After(l.free-l.env.Uptime(), f)
 }
 
-func (c *takeover) NewLane(name string) platform.Lane {
-	return &slowLane{Lane: c.Env.NewLane(name), env: c.Env}
+func (c *takeover) NewExecutor(name string) platform.Executor {
+	return &slowExecutor{Executor: c.Env.NewExecutor(name), env: c.Env}
 }
 
-func (c *takeover) Lane() platform.Lane { return c.lane }
+func (c *takeover) Executor() platform.Executor { return c.executor }
 
 func (c *takeover) Propose(entry []byte, done func([]byte, error)) {
-	c.lane.Do(func() { done(c.commit(slices.Clone(entry)), nil) })
+	c.executor.Do(func() { done(c.commit(slices.Clone(entry)), nil) })
 }
 
 func (c *takeover) ReadEntry(index uint64, _ []byte) ([]byte, error) {

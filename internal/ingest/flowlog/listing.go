@@ -30,7 +30,7 @@ func (s *state) list() Listing {
 				d.Stored.Newest = src.Newest.UTC()
 			}
 		}
-		if src.Stopped() && src.Progress == 0 {
+		if src.State != api.SourceActive && src.Progress == 0 {
 			d.Reached = src.watchedUntil().UTC()
 		}
 		l.Sources = append(l.Sources, d)

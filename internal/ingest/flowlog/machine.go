@@ -21,13 +21,13 @@ import (
 
 // Group is the part of a replica.Group that a flow log uses.
 type Group interface {
-	Lane() platform.Lane
+	Executor() platform.Executor
 	Propose(data []byte, done func(result []byte, err error))
 	ReadEntry(index uint64, buf []byte) ([]byte, error)
 }
 
 // Cluster is the rest of the cluster, as a flow log's node sees it. Its methods are
-// safe from any goroutine, and done may be called on any lane.
+// safe from any goroutine, and done may be called on any executor.
 type Cluster interface {
 	// View is nil while the node has none. The table has reached the view's position.
 	View() (*control.View, join.Leases)
@@ -53,6 +53,8 @@ type Config struct {
 	Files Files
 	// Bulk may be nil if the node has no other log.
 	Bulk *BulkTurn
+	// Template may be nil. See KeepTemplate.
+	Template *join.Template
 	// Starved and Starving, unless nil, are control's.
 	Starved, Starving func() bool
 }
@@ -86,13 +88,14 @@ type Machine struct {
 	leader  atomic.Pointer[leader]
 	sampler *sampler
 	files   ledgerFiles
+	former  formerIndexes
 }
 
 // New returns an empty replica.
 func New(group Group, cfg Config) *Machine {
 	m := &Machine{cfg: cfg, number: uint16(cfg.Log), group: group, state: newState(cfg.Log, cfg.FoundingLogs)}
-	m.sampler = &sampler{cfg: cfg, reader: entryReader{group: group}, lane: cfg.Env.NewLane("sample")}
-	m.files.m = m
+	m.sampler = &sampler{cfg: cfg, reader: entryReader{group: group}, executor: cfg.Env.NewExecutor("sample")}
+	m.files.m, m.former.m = m, m
 	return m
 }
 
@@ -254,7 +257,8 @@ func (m *Machine) Restore(r io.Reader) error {
 
 // Close implements replica.Machine.
 func (m *Machine) Close() {
+	m.former.close()
 	m.Lead(false)
-	m.sampler.lane.Close()
+	m.sampler.executor.Close()
 	m.files.close()
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
-	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/ingest/baseline"
 )
 
 const (
@@ -34,14 +34,14 @@ type NotesRequest struct {
 	After uint64
 	// Version names the judge's Usual, which is sent only to a log that lacked it.
 	Version uint64
-	Usual   *character.Usual
+	Usual   *baseline.Usual
 	// Restless asks for fewer strays.
 	Restless bool
 }
 
 // A NotesReply has the notes on the blocks up to Through.
 type NotesReply struct {
-	Pages   []character.Page `cbor:"-"`
+	Pages   []baseline.Page `cbor:"-"`
 	Through uint64
 	// Behind says that flows after those have been counted, and LacksUsual that the request's is not known.
 	Behind, LacksUsual bool
@@ -66,7 +66,7 @@ func (r *NotesReply) Decode(data []byte) error {
 	in := packed.Reader{Rest: data}
 	err := codec.Decode(in.Bytes(in.Count(1)), r)
 	for len(in.Rest) > 0 {
-		r.Pages = append(r.Pages, character.ReadPage(&in))
+		r.Pages = append(r.Pages, baseline.ReadPage(&in))
 	}
 	if in.Failed {
 		return errors.New("the notes are cut short")
@@ -76,47 +76,47 @@ func (r *NotesReply) Decode(data []byte) error {
 
 // A notebook keeps a leader's notes until the judge has them. They are taken while a block is
 // counted. A live log passes over the blocks that came before the usual hops were known, or under
-// another leader or judge, since more will come. A replay reads them again on the sampler's lane.
+// another leader or judge, since more will come. A replay reads them again on the sampler's executor.
 //
-// It belongs to the group's lane, but for offered.
+// It belongs to the group's executor, but for offered.
 type notebook struct {
 	l *leader
 	// offered is usual while the workers should take notes, and otherwise nil.
-	offered  atomic.Pointer[character.Usual]
-	usual    *character.Usual
+	offered  atomic.Pointer[baseline.Usual]
+	usual    *baseline.Usual
 	restless bool
 	askedAt  time.Duration
 	// pages is by block, and has only those after the judge's cursor.
-	pages     map[uint64][]character.Page
+	pages     map[uint64][]baseline.Page
 	bytes     int
 	cursor    uint64
 	rereading bool
 }
 
-// open returns the notes to take on a block, or nil. It is safe from any lane.
-func (n *notebook) open(k block) *character.Notes {
+// open returns the notes to take on a block, or nil. It is safe from any executor.
+func (n *notebook) open(k block) *baseline.Notes {
 	if u := n.offered.Load(); u != nil && k.Flows > 0 && u.Covers(k.Latest) {
-		return character.NewNotes(u, k.First)
+		return baseline.NewNotes(u, k.First)
 	}
 	return nil
 }
 
-// keep takes what open returned. It is safe from any lane.
-func (n *notebook) keep(k block, notes *character.Notes) {
+// keep takes what open returned. It is safe from any executor.
+func (n *notebook) keep(k block, notes *baseline.Notes) {
 	if notes != nil {
 		pages := notes.Pages(k.Flows)
 		n.l.post(func() { n.add(k.First, pages) })
 	}
 }
 
-func pageBytes(pages []character.Page) (bytes int) {
+func pageBytes(pages []baseline.Page) (bytes int) {
 	for i := range pages {
 		bytes += pages[i].Bytes()
 	}
 	return bytes
 }
 
-func (n *notebook) add(first uint64, pages []character.Page) {
+func (n *notebook) add(first uint64, pages []baseline.Page) {
 	if _, has := n.pages[first]; !has && first > n.cursor && n.usual != nil {
 		n.pages[first], n.bytes = pages, n.bytes+pageBytes(pages)
 	}
@@ -152,7 +152,7 @@ func (n *notebook) serve(request []byte, reply func([]byte, error)) {
 		n.usual = req.Usual
 	}
 	if n.pages == nil {
-		n.pages = map[uint64][]character.Page{}
+		n.pages = map[uint64][]baseline.Page{}
 	}
 	n.askedAt, n.cursor, n.restless = n.l.now(), req.After, req.Restless
 	for first, pages := range n.pages {
@@ -234,8 +234,8 @@ func (n *notebook) reread() {
 		return
 	}
 	n.rereading = true
-	k, s, notes := blocks[i], n.l.m.sampler, character.NewNotes(n.usual, blocks[i].First)
-	s.lane.Do(func() {
+	k, s, notes := blocks[i], n.l.m.sampler, baseline.NewNotes(n.usual, blocks[i].First)
+	s.executor.Do(func() {
 		began, joiner := n.l.now(), s.joiner()
 		read := joiner != nil && joiner.Note(notes, s.reader.block(k)) == nil
 		if read {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/ingest/baseline"
 )
 
 // notedLog is a new leader with three blocks that have no notes, whose last flow is of an age.
@@ -21,7 +21,7 @@ func notedLog(t *testing.T, age time.Duration) (*leader, []block) {
 }
 
 func askNotes(t *testing.T, l *leader) (r NotesReply) {
-	u := character.NewUsual(nil, hop.At(l.m.cfg.Env.Now()), 1, 1)
+	u := baseline.NewUsual(nil, hop.At(l.m.cfg.Env.Now()), 1, 1)
 	l.notebook.serve(codec.Append(nil, NotesRequest{Version: u.Version, Usual: u}), func(reply []byte, err error) {
 		if err != nil || r.Decode(reply) != nil {
 			t.Fatal("no notes:", err)

@@ -90,7 +90,7 @@ func (s *source) noticeImport(r *run) {
 
 // hearPassedOver learns that the seqs before a stretch are no longer awaited. The source got this
 // far when those batches came. If it has died since, that does not earn it a second silence period.
-func (s *source) hearPassedOver(next stretch) {
+func (s *source) hearPassedOver(next seqInterval) {
 	if s.State == api.SourceActive {
 		s.Hear(progress.Request{Unbroken: min(s.unbroken(next.Latest), s.Newest), Last: s.ends(false, false)}, next.StoredAt)
 	}

@@ -16,8 +16,8 @@ func TestAUsedUpParkBudgetTakesNoBacklogEither(t *testing.T) {
 	c := takeOver(t)
 	c.world.Run(time.Second)
 	view, _ := c.View()
-	view.SettledBefore = at(10)
-	for _, parked := range []int64{0, view.Settings.ParkBytes()} {
+	view.SettledBefore, view.Settings.ParkBudget = at(10), 20e9
+	for _, parked := range []int64{0, view.ParkBytes()} {
 		view.Fleet.Parked.Bytes = parked
 		var a admission
 		_ = a.update(c.machine.leader.Load().conditions(view))

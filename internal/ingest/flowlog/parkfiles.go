@@ -28,11 +28,11 @@ type Files interface {
 }
 
 // ledgerFiles writes, checks and repairs one replica's segments. A file has the same name and bytes on every
-// replica. It belongs to the group's lane, but for read.
+// replica. It belongs to the group's executor, but for read.
 type ledgerFiles struct {
 	m *Machine
 	// disk is nil until there is a ledger.
-	disk            platform.Lane
+	disk            platform.Executor
 	writing, closed bool
 	// damaged has the segments whose files are being fetched from a peer.
 	damaged map[uint64]bool
@@ -48,8 +48,8 @@ func (m *Machine) tendLedger() {
 func (f *ledgerFiles) tend() {
 	ledger := &f.m.state.Parked
 	if f.disk == nil {
-		f.disk, f.damaged = f.m.cfg.Env.NewLane("parked"), map[uint64]bool{}
-		f.m.group.Lane().After(tendEvery, f.review)
+		f.disk, f.damaged = f.m.cfg.Env.NewExecutor("parked"), map[uint64]bool{}
+		f.m.group.Executor().After(tendEvery, f.review)
 	}
 	at := slices.IndexFunc(ledger.Segments, func(g segment) bool { return g.Full && !g.filed() })
 	if at < 0 || f.writing {
@@ -59,7 +59,7 @@ func (f *ledgerFiles) tend() {
 	f.writing = true
 	f.disk.Do(func() {
 		err := platform.WriteFile(f.m.cfg.Env.FS(), path.Join(f.m.cfg.Files.Dir(), g.file()), g.Data)
-		f.m.group.Lane().Do(func() { f.written(g.ID, err) })
+		f.m.group.Executor().Do(func() { f.written(g.ID, err) })
 	})
 }
 
@@ -85,7 +85,7 @@ func (f *ledgerFiles) review() {
 		return
 	}
 	cfg, ledger := &f.m.cfg, &f.m.state.Parked
-	f.m.group.Lane().After(tendEvery, f.review)
+	f.m.group.Executor().After(tendEvery, f.review)
 	f.tend()
 	names, _ := cfg.Env.FS().List(cfg.Files.Dir()) // If it fails, the next review tidies up.
 	names = slices.DeleteFunc(names, func(name string) bool {
@@ -102,14 +102,14 @@ func (f *ledgerFiles) review() {
 	}
 }
 
-// read returns a segment's Data, and has its file repaired if that fails. It is safe from any lane.
+// read returns a segment's Data, and has its file repaired if that fails. It is safe from any executor.
 func (f *ledgerFiles) read(g *segment) ([]byte, error) {
 	if !g.filed() {
 		return g.Data, nil
 	}
 	data, err := platform.ReadFile(f.m.cfg.Env.FS(), path.Join(f.m.cfg.Files.Dir(), g.file()))
 	if errors.Is(err, platform.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
-		f.m.group.Lane().Do(func() { f.repair(segment{ID: g.ID}) })
+		f.m.group.Executor().Do(func() { f.repair(segment{ID: g.ID}) })
 	}
 	return data, err
 }
@@ -122,7 +122,7 @@ func (f *ledgerFiles) repair(g segment) {
 	cfg.Env.Log().Warn("fetching a file of parked flows from a peer", "log", cfg.Log, "file", g.file())
 	f.damaged[g.ID] = true
 	cfg.Files.Repair(g.file(), func(error) { // If that fails, so does the next read.
-		f.m.group.Lane().After(time.Second, func() { delete(f.damaged, g.ID) })
+		f.m.group.Executor().After(time.Second, func() { delete(f.damaged, g.ID) })
 	})
 }
 
@@ -137,7 +137,7 @@ func CheckFile(fsys platform.FS, dir, name string) error {
 	return platform.Verify(fsys, path.Join(dir, name))
 }
 
-// VerifyFile is CheckFile for one of the replica's, and has it repaired if it fails. It is safe from any lane.
+// VerifyFile is CheckFile for one of the replica's, and has it repaired if it fails. It is safe from any executor.
 func (m *Machine) VerifyFile(name string) error {
 	id, _ := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64)
 	_, err := m.files.read(&segment{ID: id})

@@ -21,12 +21,12 @@ const (
 	returnPatience = 200 * time.Millisecond
 )
 
-// parking is a leader's work on the arrears and the ledger, one job of each at a time. It belongs to the group's lane.
+// parking is a leader's work on the arrears and the ledger, one job of each at a time. It belongs to the group's executor.
 type parking struct {
 	l *leader
 	// counting is the worker that has the first arrears, or nil.
 	counting *worker
-	// returner, unless nil, has a lane and a joiner of its own, since its reads of the lease archive may take seconds.
+	// returner, unless nil, has an executor and a joiner of its own, since its reads of the lease archive may take seconds.
 	returner  *worker
 	returning bool
 }
@@ -35,7 +35,7 @@ func (p *parking) tick() {
 	p.countArrears()
 	p.returnSegment()
 	if w := p.returner; w != nil && !p.returning && p.counting != w && p.l.now()-w.usedAt > restTime {
-		w.stop()
+		w.stop((*join.Indexes).Delete)
 		p.returner = nil
 	}
 }
@@ -132,7 +132,7 @@ func (w *worker) attribute(t *join.Tally, c *parkCommand, records join.Batches, 
 // run has a worker fill in a command, proposes that, and calls next whatever came of it.
 func (p *parking) run(w *worker, c *parkCommand, work func(*join.Tally) error, next func()) {
 	l := p.l
-	w.lane.Do(func() {
+	w.executor.Do(func() {
 		w.seek(c.At.Position)
 		if err := work(&w.parked); err != nil {
 			l.m.cfg.Env.Log().Warn("can't count parked flows yet", "log", l.m.cfg.Log, "error", err)
@@ -205,7 +205,7 @@ func (l *ledger) due(view *control.View, damaged map[uint64]bool) (oldest *segme
 	if oldest != nil || !view.ParkBudgetUsed() || view.Settings.ParkOverflow != control.Unattribute {
 		return oldest, false
 	}
-	if own, _ := l.sum(); own.Bytes >= view.Settings.ParkBytes()/int64(len(view.Active)) {
+	if own, _ := l.sum(); own.Bytes >= view.ParkBytes()/int64(len(view.Active)) {
 		pick(func(*segment) bool { return true })
 	}
 	return oldest, true

@@ -21,12 +21,12 @@ const (
 	turnTime   = 20 * time.Millisecond
 	turnBlocks = 16
 	// Indexing a block takes several times as long as scanning it, and spares every later
-	// scan. It gets one indexShare of a pass, so passes get cheaper and none is much longer.
-	indexShare = 4
+	// scan and its read. It gets one indexShare of a pass, so passes get cheaper and none is over twice as long.
+	indexShare = 2
 )
 
 // A pass is one worker's part in bringing blocks to a newer lease position. It belongs to
-// that worker's lane, but for the time that it takes to propose a step.
+// that worker's executor, but for the time that it takes to propose a step.
 type pass struct {
 	c  *corrections
 	w  *worker
@@ -44,7 +44,7 @@ type pass struct {
 	// done has the blocks in the tally, which has been filling since began.
 	done  []blockAt
 	began time.Duration
-	// turnAt is when its turn on the lane started, and turnBlocks how many it has moved since.
+	// turnAt is when its turn on the executor started, and turnBlocks how many it has moved since.
 	turnAt     time.Duration
 	turnBlocks int
 	// ahead is the read of the last of the others, if that has begun.
@@ -55,7 +55,7 @@ func (p *pass) now() time.Duration { return p.w.l.now() }
 
 func (p *pass) start() {
 	p.began = p.now()
-	p.w.lane.Do(p.order)
+	p.w.executor.Do(p.order)
 	p.resume()
 }
 
@@ -112,9 +112,9 @@ func (p *pass) fetch(k block) *fetch {
 	return f
 }
 
-// resume takes a turn on the worker's lane.
+// resume takes a turn on the worker's executor.
 func (p *pass) resume() {
-	p.w.lane.Do(func() {
+	p.w.executor.Do(func() {
 		p.turnAt, p.turnBlocks = p.now(), 0
 		p.moveNext()
 	})
@@ -133,7 +133,7 @@ func (p *pass) moveNext() {
 		p.turnBlocks++
 		p.moveBlock(k, sign, start)
 	default:
-		w.lane.Do(func() {
+		w.executor.Do(func() {
 			p.turnAt, p.turnBlocks = p.now(), 1
 			p.moveBlock(k, sign, p.now())
 		})

@@ -49,7 +49,7 @@ func startScan(t *testing.T) *scan {
 	s := &scan{takeover: &takeover{T: t, world: sim.NewWorld(1), entries: [][]byte{nil}}, counts: map[hop.ServiceID]int64{}}
 	s.view = control.View{Position: 1, Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}
 	s.Env, _ = s.world.Node("a").Boot()
-	s.lane = s.Env.NewLane("log")
+	s.executor = s.Env.NewExecutor("log")
 	s.machine = New(s, Config{Env: s.Env, Cluster: s, FoundingLogs: 1, FoundingShards: 1, Counters: new(Counters)})
 	flows := make([]wire.Flow, ports)
 	for n := 1; n <= *scanners; n++ {
@@ -60,7 +60,7 @@ func startScan(t *testing.T) *scan {
 		stampBatches(entry, at(0))
 		s.commit(entry)
 	}
-	s.lane.Do(func() { s.machine.Lead(true) })
+	s.executor.Do(func() { s.machine.Lead(true) })
 	return s
 }
 
@@ -99,7 +99,7 @@ func (s *scan) EachChange(u, v lease.Position) iter.Seq[lease.Change] {
 
 func (s *scan) Propose(entry []byte, done func([]byte, error)) {
 	if len(entry) > *entryLimit {
-		s.lane.Do(func() { done(nil, replica.ErrOverloaded) })
+		s.executor.Do(func() { done(nil, replica.ErrOverloaded) })
 		return
 	}
 	s.takeover.Propose(entry, func(result []byte, err error) {

@@ -9,7 +9,7 @@ import (
 	"github.com/leasemap/leasemap/wire"
 )
 
-// An entryReader reads a log's entries into one buffer, so it belongs to one lane.
+// An entryReader reads a log's entries into one buffer, so it belongs to one executor.
 type entryReader struct {
 	group Group
 	buf   []byte
@@ -103,7 +103,7 @@ func (h *holder) hold(index uint64, entry []byte) {
 	h.bytes.Add(int64(cap(entry)))
 }
 
-// take returns the entries held since the last call. Release them from any lane.
+// take returns the entries held since the last call. Release them from any executor.
 func (h *holder) take() (entries map[uint64][]byte) {
 	entries, h.entries = h.entries, nil
 	return entries

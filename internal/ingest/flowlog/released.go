@@ -14,7 +14,7 @@ import (
 // is overdue and the lease of its machine has ended. That lease alone would not do, since a cut-off machine may lose it.
 
 const (
-	// A look may read the lease archive on the group's lane. So each lookEvery goes through
+	// A look may read the lease archive on the group's executor. So each lookEvery goes through
 	// only lookSources overdue sources, and lookAddresses of each one's addresses.
 	lookEvery     = 10 * time.Second
 	lookSources   = 8

@@ -117,8 +117,8 @@ const (
 	leastFinalPages = 3
 )
 
-// A stretch is the seqs from First to Last, both included.
-type stretch struct {
+// A seqInterval is the seqs from First to Last, both included.
+type seqInterval struct {
 	_           struct{} `cbor:",toarray"`
 	First, Last uint64
 	Latest      hop.Time      // Of its batches' flows.
@@ -134,7 +134,7 @@ type stretch struct {
 }
 
 // stretches is a set of seqs, in order. Neighbours have a gap between them, or differ in Closed.
-type stretches []stretch
+type stretches []seqInterval
 
 // search returns the index of the first stretch that does not end before seq.
 func (s stretches) search(seq uint64) int {
@@ -146,11 +146,21 @@ func (s stretches) has(seq uint64) bool {
 	return i < len(s) && s[i].First <= seq
 }
 
+// latestBefore returns the latest flow of the last stretch that has any and ends before seq, or 0.
+func (s stretches) latestBefore(seq uint64) hop.Time {
+	for i := s.search(seq) - 1; i >= 0; i-- {
+		if s[i].Latest != 0 {
+			return s[i].Latest
+		}
+	}
+	return 0
+}
+
 // with returns s with a stretch of one seq added, which must be new and not zero. A seq that
 // narrows a gap shows that the rest may yet come, so the wait for those starts again. So does
 // the wait for the next gap when one closes: a backlog that live batches have overtaken lies
 // in many gaps, and drains one after the other.
-func (s stretches) with(one stretch) stretches {
+func (s stretches) with(one seqInterval) stretches {
 	i := s.search(one.First)
 	if i < len(s) {
 		s[i].AwaitedAt = one.AwaitedAt
@@ -172,7 +182,7 @@ func (s stretches) with(one stretch) stretches {
 }
 
 // join extends s by next, if that follows it directly and is alike.
-func (s *stretch) join(next stretch) bool {
+func (s *seqInterval) join(next seqInterval) bool {
 	if s.Last+1 != next.First || s.Closed != next.Closed {
 		return false
 	}
@@ -181,12 +191,12 @@ func (s *stretch) join(next stretch) bool {
 }
 
 // unbroken returns the stretch that ends at the first seq that is awaited.
-func (r *run) unbroken() stretch {
+func (r *run) unbroken() seqInterval {
 	i := r.Stored.search(r.Through)
 	if i < len(r.Stored) && r.Stored[i].First-1 <= r.Through {
 		return r.Stored[i]
 	}
-	return stretch{Last: r.Through}
+	return seqInterval{Last: r.Through}
 }
 
 // broken reports whether a seq is awaited that a stored one comes after.
@@ -196,18 +206,18 @@ func (r *run) broken() bool {
 
 // passOver stops awaiting the first missing seqs, if they have been awaited since the uptime
 // deadline, and returns the stretch after them.
-func (r *run) passOver(deadline time.Duration) (next stretch, overdue bool) {
+func (r *run) passOver(deadline time.Duration) (next seqInterval, overdue bool) {
 	r.Through = r.unbroken().Last
 	after := r.afterGap()
 	if after == nil || after.AwaitedAt > deadline {
-		return stretch{}, false
+		return seqInterval{}, false
 	}
 	r.Through = after.Last
 	return *after, true
 }
 
 // afterGap returns the stretch that follows the first awaited seqs, or nil.
-func (r *run) afterGap() *stretch {
+func (r *run) afterGap() *seqInterval {
 	if i := r.Stored.search(r.unbroken().Last + 1); r.broken() {
 		return &r.Stored[i]
 	}
@@ -248,13 +258,13 @@ func (r *run) store(b *wire.Batch, sum uint32, f fate, doubtful progress.Span, n
 		s := &r.Stored[r.Stored.search(b.Seq)]
 		s.Latest, s.StoredAt = max(s.Latest, latest), now
 	} else {
-		r.Stored = r.Stored.with(stretch{First: b.Seq, Last: b.Seq, Latest: latest, StoredAt: now, AwaitedAt: now, Doubtful: doubtful})
+		r.Stored = r.Stored.with(seqInterval{First: b.Seq, Last: b.Seq, Latest: latest, StoredAt: now, AwaitedAt: now, Doubtful: doubtful})
 	}
 	if len(r.Vacant) > 0 && (b.Flows > 0 || b.Lost > 0) {
 		r.Vacant = r.Vacant.without(b.Seq)
 	}
 	if f.verdict == late {
-		r.Late = r.Late.with(stretch{First: b.Seq, Last: b.Seq, Closed: f.closed})
+		r.Late = r.Late.with(seqInterval{First: b.Seq, Last: b.Seq, Closed: f.closed})
 	}
 	if b.Last {
 		r.LastSeq = b.Seq
@@ -330,9 +340,9 @@ func (r *run) forget(final, expired hop.Time, storedBefore time.Duration) {
 	if r.LastSeq != 0 {
 		final = expired
 	}
-	old := func(s stretch) bool { return s.Latest < final && s.StoredAt < storedBefore }
+	old := func(s seqInterval) bool { return s.Latest < final && s.StoredAt < storedBefore }
 	r.Stored = slices.DeleteFunc(r.Stored, old)
-	r.Late = slices.DeleteFunc(r.Late, func(s stretch) bool { return !r.Stored.has(s.First) })
+	r.Late = slices.DeleteFunc(r.Late, func(s seqInterval) bool { return !r.Stored.has(s.First) })
 }
 
 func (r run) clone() run {

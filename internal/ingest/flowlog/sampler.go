@@ -21,14 +21,14 @@ const (
 	keepJoinerFor = time.Minute
 )
 
-// A sampler searches a replica's raw flows, one search at a time and on a lane of its
+// A sampler searches a replica's raw flows, one search at a time and on an executor of its
 // own, so that explaining an edge never delays a step. While searches queue it rests as
 // long as it works, so a burst of them takes half a core.
 type sampler struct {
-	cfg  Config
-	lane platform.Lane
+	cfg      Config
+	executor platform.Executor
 
-	// The rest belongs to the lane.
+	// The rest belongs to the executor.
 	reader  entryReader
 	queue   []*search
 	kept    *keptJoiner // May be nil.
@@ -71,7 +71,7 @@ func (s *sampler) serve(all []block, behind bool, request []byte, reply func([]b
 			next.blocks = append(next.blocks, k)
 		}
 	}
-	s.lane.Do(func() {
+	s.executor.Do(func() {
 		if s.queue = append(s.queue, next); len(s.queue) == 1 {
 			s.resume()
 		}
@@ -90,9 +90,9 @@ func (s *sampler) resume() {
 	case len(s.queue) == 0:
 	case queued:
 		now := s.cfg.Env.Uptime()
-		s.lane.After(max(0, min(now-began, s.queue[0].deadline-now)), s.resume)
+		s.executor.After(max(0, min(now-began, s.queue[0].deadline-now)), s.resume)
 	default:
-		s.lane.Do(s.resume)
+		s.executor.Do(s.resume)
 	}
 }
 
@@ -125,7 +125,7 @@ func (s *sampler) joiner() *join.Joiner {
 		s.kept = k
 		s.joiners++
 		number := s.joiners // The timer must not hold k, which may be replaced much sooner.
-		s.lane.After(keepJoinerFor, func() {
+		s.executor.After(keepJoinerFor, func() {
 			if s.joiners == number {
 				s.kept = nil
 			}

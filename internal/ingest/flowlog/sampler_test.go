@@ -40,7 +40,7 @@ func (c *tenancy) EachChange(u, v lease.Position) iter.Seq[lease.Change] {
 
 func TestSearchesShareAJoinerWhileItsLeasesCanBeKeptCurrent(t *testing.T) {
 	c := &tenancy{takeover: takeOver(t), view: control.View{Position: 30, FixedBefore: at(0), FinalBefore: at(-10)}, owner: 1}
-	s := &sampler{cfg: Config{Env: c, Cluster: c}, reader: entryReader{group: c}, lane: c.Env.NewLane("sample")}
+	s := &sampler{cfg: Config{Env: c, Cluster: c}, reader: entryReader{group: c}, executor: c.Env.NewExecutor("sample")}
 	blocks := c.machine.state.clone().Blocks
 	search := func(what string, wantLookups int) {
 		t.Helper()

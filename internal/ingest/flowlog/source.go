@@ -25,6 +25,8 @@ type source struct {
 	// Accounted has the times that need no more notice of a gap between runs: those that
 	// have one, and those watched by runs that are forgotten or have no name.
 	Accounted progress.Spans `cbor:",omitempty"`
+	// Foretold is the latest of its flows that came before their time, and so say nothing of its clock.
+	Foretold hop.Time `cbor:",omitempty"`
 	// ExpectedSince is that of the latest announcement of the source.
 	ExpectedSince hop.Time `cbor:",omitempty"`
 	// Ahead has the last announced times that were in the future as they came, and Timely is the latest other. Snapshots share Ahead.
@@ -97,7 +99,7 @@ func (s *source) awaitBehind(r *run, b *wire.Batch, now time.Duration) {
 // the uptime quietFrom. Whatever keeps the source away keeps those away too.
 func (s *source) keepAwaiting(quietFrom, now time.Duration) {
 	for i := range s.Runs {
-		if slices.ContainsFunc(s.Runs[i].Stored, func(st stretch) bool { return st.StoredAt > quietFrom }) {
+		if slices.ContainsFunc(s.Runs[i].Stored, func(st seqInterval) bool { return st.StoredAt > quietFrom }) {
 			return
 		}
 	}

@@ -39,7 +39,7 @@ type state struct {
 	Owned   [wire.Slots]bool
 	Sources []*source
 	byName  map[string]placedSource
-	Orders  once.Book `cbor:",omitzero"`
+	Orders  once.Record `cbor:",omitzero"`
 	// Giving is the slot move that this log has fenced, until it ends. Fenced and
 	// Adopted are the IDs of the last that it gave and received.
 	Giving          *control.SlotMove

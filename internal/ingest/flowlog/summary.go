@@ -70,6 +70,9 @@ func (s *state) tally(r *control.Report, src *source, liveness progress.Liveness
 		r.Silent++
 		return
 	}
+	if src.Skew.Ahead > control.FastClock {
+		r.Fast++
+	}
 	if src.State == api.SourceActive && src.watches() && !s.byName[src.Name].Stopped() { // A run that only may be at work vouches for no time.
 		r.WatchingFrom = min(r.WatchingFrom, max(src.watchingFrom(), s.Closed).Floor())
 	}

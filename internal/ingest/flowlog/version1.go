@@ -74,7 +74,7 @@ func (s *state) applyBatchV1(src *source, b *wire.Batch, sum uint32, clock hop.T
 	if b.Clock > 0 && f.isNew() {
 		s.readClockV1(src, b, time.Duration(hop.Time(b.Clock)-clock))
 	}
-	s.readClock(src, b, f)
+	s.readClock(src, b, f, 0, false)
 	if f.isNew() {
 		s.noteMissed(src, b, reached, clock)
 	}
@@ -167,8 +167,8 @@ func (p *page) UnmarshalCBOR(data []byte) error {
 	return codec.DecodeGrown(data, (*fields)(p))
 }
 
-func (s *stretch) UnmarshalCBOR(data []byte) error {
-	type fields stretch
+func (s *seqInterval) UnmarshalCBOR(data []byte) error {
+	type fields seqInterval
 	return codec.DecodeGrown(data, (*fields)(s))
 }
 

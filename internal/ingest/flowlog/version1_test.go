@@ -125,7 +125,7 @@ func TestAnEntryOfALaterReleaseStopsTheNode(t *testing.T) {
 		world := sim.NewWorld(1)
 		env, _ := world.Node("a").Boot()
 		m := New(nil, Config{Env: env, FoundingLogs: 1})
-		env.NewLane("log").Do(func() { m.Apply(1, entry) })
+		env.NewExecutor("log").Do(func() { m.Apply(1, entry) })
 		world.Run(time.Second)
 		if err := world.Node("a").Failure(); err == nil || !strings.Contains(err.Error(), "can't read") {
 			t.Errorf("after an unknown %s, the node's failure is %v", name, err)

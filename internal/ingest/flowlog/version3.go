@@ -115,7 +115,7 @@ func (s *source) hearHeartbeatV3(r *run, b *wire.Batch, now time.Duration) {
 	s.HearAsBefore(request, now)
 }
 
-func (s *source) hearPassedOverV3(r *run, next stretch) {
+func (s *source) hearPassedOverV3(r *run, next seqInterval) {
 	s.HearAsBefore(progress.Request{Unbroken: next.Latest, Last: s.endedByV3(r)}, next.StoredAt)
 }
 

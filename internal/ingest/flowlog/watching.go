@@ -175,7 +175,7 @@ func (s *state) noteDetour(src *source, r *run, b *wire.Batch, clock hop.Time) {
 // noteLateMove marks the time that a run may have gone on sending to the cluster that this one replaces, given the
 // stretch after seqs that were passed over. Its watching_since says only when that cluster last answered.
 // In an older log, a run that lacks its start may be one that the log has forgotten.
-func (s *state) noteLateMove(src *source, r *run, next stretch) {
+func (s *state) noteLateMove(src *source, r *run, next seqInterval) {
 	if next.First != r.Stored[0].First || next.AwaitedAt >= s.Settings.DuplicateMemory {
 		return
 	}

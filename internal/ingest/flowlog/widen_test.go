@@ -40,20 +40,20 @@ func (w *widening) SubmitToShard(shard int, entry []byte, done func([]byte, erro
 			w.steps[shard], last = append(w.steps[shard], step), step.Number
 		}
 	}
-	w.lane.After(w.delay, func() { done(binary.LittleEndian.AppendUint64(nil, last), nil) })
+	w.executor.After(w.delay, func() { done(binary.LittleEndian.AppendUint64(nil, last), nil) })
 }
 
 func startWidening(t *testing.T) *widening {
 	w := &widening{takeover: &takeover{T: t, world: sim.NewWorld(1), entries: [][]byte{nil}}, down: 1}
 	w.view = control.View{Position: 1, Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}
 	w.Env, _ = w.world.Node("a").Boot()
-	w.lane = w.Env.NewLane("log")
+	w.executor = w.Env.NewExecutor("log")
 	w.machine = New(w, Config{Env: w.Env, Cluster: w, FoundingLogs: 1, FoundingShards: 1, Counters: new(Counters)})
 	return w
 }
 
 func (w *widening) leadFor(d time.Duration) {
-	w.lane.Do(func() { w.machine.Lead(true) })
+	w.executor.Do(func() { w.machine.Lead(true) })
 	w.world.Run(d)
 }
 

@@ -22,20 +22,20 @@ const retryAfter = 500 * time.Millisecond
 // writeBackGap spaces the pieces in which old indexes go to the disk.
 const writeBackGap = 20 * time.Millisecond
 
-// A worker runs stage 1 for a leader, on a lane of its own. Corrections reach that
-// lane a block at a time, so a live step waits for one block at most.
+// A worker runs stage 1 for a leader, on an executor of its own. Corrections reach that
+// executor a block at a time, so a live step waits for one block at most.
 type worker struct {
-	// hasTurn says that it has the node's BulkTurn, and waited how long it has waited for that. They belong to its lane.
+	// hasTurn says that it has the node's BulkTurn, and waited how long it has waited for that. They belong to its executor.
 	hasTurn bool
 	waited  time.Duration
 
 	l        *leader
 	team     *workers
-	lane     platform.Lane
+	executor platform.Executor
 	indexing bool
-	// These belong to the group's lane. Busy says that it has yet to finish or pass over
-	// the job that it was offered at offeredAt.
-	busy                         bool
+	// These belong to the group's executor. Busy says that it has yet to finish or pass over
+	// the job that it was offered at offeredAt, and loaded that it has read all leases.
+	busy, loaded                 bool
 	startedAt, offeredAt, usedAt time.Duration
 	// position is the joiner's. It may trail every step that the log still lists, when
 	// the shards had those from an earlier leader.
@@ -43,11 +43,10 @@ type worker struct {
 	// changes is how many the joiner holds.
 	changes atomic.Int64
 
-	// The rest belongs to its own lane.
-	dir                    string
+	// The rest belongs to its own executor.
 	reader                 entryReader
 	joiner                 *join.Joiner
-	fetchers               []platform.Lane
+	fetchers               []platform.Executor
 	counted, moved, parked join.Tally
 	writingBack            bool
 }
@@ -56,22 +55,23 @@ func newWorker(team *workers, indexing bool) *worker {
 	l, env := team.l, team.l.m.cfg.Env
 	dir := fmt.Sprintf("%s/%016x", IndexDir, env.Random())
 	w := &worker{
-		l: l, team: team, lane: env.NewLane("join"), indexing: indexing, startedAt: l.now(),
-		dir: dir, reader: entryReader{group: l.m.group}, joiner: join.New(team.leases, env.FS(), dir),
+		l: l, team: team, executor: env.NewExecutor("join"), indexing: indexing, startedAt: l.now(),
+		reader: entryReader{group: l.m.group}, joiner: join.New(team.leases, env.FS(), dir),
 	}
 	w.position.Store(team.oldest.Load())
 	w.joiner.OnManyChanges(w.awaitBulkTurn)
+	w.joiner.CopyFrom(l.m.cfg.Template)
 	return w
 }
 
-func (w *worker) stop() {
-	w.lane.Do(func() {
-		for _, lane := range append(w.fetchers, w.lane) {
-			lane.Close()
+// stop ends the worker, and passes its indexes to dispose on its executor.
+func (w *worker) stop(dispose func(*join.Indexes)) {
+	w.executor.Do(func() {
+		for _, executor := range append(w.fetchers, w.executor) {
+			executor.Close()
 		}
-		w.joiner.Close()
 		w.endBulkTurn()
-		_ = w.l.m.cfg.Env.FS().Remove(w.dir)
+		dispose(w.joiner.Retire())
 	})
 }
 
@@ -134,7 +134,7 @@ func (w *worker) store() {
 
 func (w *worker) writeBack() {
 	if w.writingBack = w.joiner.WriteBack(); w.writingBack {
-		w.lane.After(writeBackGap, w.writeBack)
+		w.executor.After(writeBackGap, w.writeBack)
 	}
 }
 

@@ -25,13 +25,13 @@ const (
 	maxChanges   = 1_400_000
 	leastWorkers = 2
 	// restTime is how long a further worker stays after its last work. Starting another
-	// takes about as long as one count.
+	// takes a count's time for each 200,000 leases.
 	restTime = 20 * time.Second
 	// Tidying looks at every unsettled block, and an hour without leases leaves 18,000.
 	tidyEvery = time.Second
 )
 
-// workers spreads a leader's stage 1 over lanes. It belongs to the group's lane.
+// workers spreads a leader's stage 1 over executors. It belongs to the group's executor.
 //
 // One worker does everything while it keeps up. Others start when work has waited and a core is
 // free, and stop once nothing needs them. Each has its own joiner, and corrects the blocks that it indexed.
@@ -91,7 +91,23 @@ func newWorkers(l *leader, leases join.Leases) *workers {
 	ws.usage = usage{at: l.now(), cpu: l.m.cfg.Env.CPU()}
 	ws.oldest.Store(uint64(l.m.state.oldestPosition()))
 	ws.at(0)
+	ws.inherit()
 	return ws
+}
+
+// inherit gives each of the first workers the indexes of one from this replica's last spell.
+func (ws *workers) inherit() {
+	for place := range ws.indexers() {
+		indexes := ws.l.m.former.take()
+		if indexes == nil {
+			return
+		}
+		w := ws.at(place)
+		for _, first := range indexes.Blocks() {
+			ws.indexedBy[first] = w
+		}
+		w.executor.Do(func() { w.joiner.Inherit(indexes) })
+	}
 }
 
 // indexers is how many workers may make indexes.
@@ -120,7 +136,7 @@ func (ws *workers) next(n int) int {
 func (ws *workers) stop() {
 	for _, w := range append(slices.Clip(ws.all), ws.l.parking.returner) {
 		if w != nil {
-			w.stop()
+			w.stop(ws.l.m.former.keep)
 		}
 	}
 }
@@ -178,6 +194,9 @@ func (ws *workers) choose(overdue bool) int {
 	if free := slices.IndexFunc(indexers, func(w *worker) bool { return w != nil && !w.busy }); free >= 0 {
 		return free
 	}
+	if ws.loading() {
+		return -1
+	}
 	if empty := slices.Index(indexers, nil); empty >= 0 && overdue && ws.mayGrow() {
 		return empty
 	}
@@ -186,6 +205,11 @@ func (ws *workers) choose(overdue bool) int {
 		return -1
 	}
 	return ws.indexers()
+}
+
+// loading reports whether a worker is reading all leases. Counts wait for that, and would as long for another's.
+func (ws *workers) loading() bool {
+	return slices.ContainsFunc(ws.all, func(w *worker) bool { return w != nil && w.busy && !w.loaded })
 }
 
 // mayGrow reports whether another worker would get a core. It would not if the process uses
@@ -199,14 +223,18 @@ func (ws *workers) mayGrow() bool {
 		}
 	}
 	load := ws.usage.cores
-	return load > started*0.75 && load < float64(ws.l.m.cfg.Env.Cores())-0.5
+	return !ws.loading() && load > started*0.75 && load < float64(ws.l.m.cfg.Env.Cores())-0.5
 }
 
 func (ws *workers) offer(job *countJob, w *worker) {
 	now := ws.l.now()
 	job.offered, job.since, w.busy, w.offeredAt = true, now, true, now
-	ws.noteIndex(job.block, w) // A pass that starts now comes after the count on that lane.
-	w.lane.Do(func() {
+	ws.noteIndex(job.block, w) // A pass that starts now comes after the count on that executor.
+	if !w.loaded {             // That takes seconds in a large fleet, and a job that it had claimed would hold up all later steps.
+		w.executor.Do(func() { w.seek(lease.Position(ws.oldest.Load())) })
+		w.executor.Do(func() { ws.l.post(func() { w.loaded = true }) })
+	}
+	w.executor.Do(func() {
 		if job.claimed.CompareAndSwap(false, true) {
 			w.count(job)
 		}
@@ -273,10 +301,10 @@ func (ws *workers) tidy() {
 		switch {
 		case w == nil || w.busy || w == ws.l.parking.counting:
 		case place > 0 && now-w.usedAt > restTime || slices.Contains(surplus, w):
-			w.stop()
+			w.stop((*join.Indexes).Delete)
 			ws.all[place] = nil
 		case w.position.Load() < ws.oldest.Load() || w.position.Load() == ws.oldest.Load() && w.changes.Load() >= join.ManyChanges:
-			w.lane.Do(w.keepUp)
+			w.executor.Do(w.keepUp)
 		}
 	}
 	ws.at(0)

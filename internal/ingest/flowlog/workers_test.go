@@ -25,34 +25,38 @@ type busyLog struct {
 	*takeover
 	view      control.View
 	writeTime time.Duration
+	// loadTime is how long a new worker takes to read all leases.
+	loadTime time.Duration
 	// load is how many of its four cores the process uses. Without it, each worker uses most of one.
 	load       float64
 	cpu, cpuAt time.Duration
-	// running is the worker's lane that is running now, and workers how many are open.
-	running *busyLane
+	// running is the worker's executor that is running now, and workers how many are open.
+	running *busyExecutor
 	workers int
 	// Of the flows that were sent, the shard has counts by caller. At most worstLag were missing.
 	sent, worstLag int64
 	counts         map[hop.ServiceID]int64
 	paused         bool
+	// hadBefore is the shard's last step from an earlier leader.
+	hadBefore uint64
 }
 
-// A busyLane takes no further work until it is free.
-type busyLane struct {
-	platform.Lane
+// A busyExecutor takes no further work until it is free.
+type busyExecutor struct {
+	platform.Executor
 	log   *busyLog
 	free  time.Duration
 	queue []func()
 }
 
-func (l *busyLane) Do(f func()) {
+func (l *busyExecutor) Do(f func()) {
 	l.queue = append(l.queue, f)
 	if len(l.queue) == 1 {
-		l.Lane.Do(l.runNext)
+		l.Executor.Do(l.runNext)
 	}
 }
 
-func (l *busyLane) runNext() {
+func (l *busyExecutor) runNext() {
 	if wait := l.free - l.log.Uptime(); wait > 0 {
 		l.After(wait, l.runNext)
 		return
@@ -61,13 +65,13 @@ func (l *busyLane) runNext() {
 	l.queue[0]()
 	l.queue = l.queue[1:]
 	if len(l.queue) > 0 {
-		l.Lane.Do(l.runNext)
+		l.Executor.Do(l.runNext)
 	}
 }
 
-func (l *busyLane) Close() {
+func (l *busyExecutor) Close() {
 	l.log.workers--
-	l.Lane.Close()
+	l.Executor.Close()
 }
 
 type busyFS struct {
@@ -94,15 +98,15 @@ func startBusyLog(t *testing.T, writeTime time.Duration) *busyLog {
 	b := &busyLog{takeover: &takeover{T: t, world: sim.NewWorld(1), entries: [][]byte{nil}}, writeTime: writeTime, counts: map[hop.ServiceID]int64{}}
 	b.view = control.View{Position: 1, Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}
 	b.Env, _ = b.world.Node("a").Boot()
-	b.lane = b.Env.NewLane("log")
+	b.executor = b.Env.NewExecutor("log")
 	b.machine = New(b, Config{Env: b, Cluster: b, FoundingLogs: 1, FoundingShards: 1, Counters: new(Counters)})
-	b.lane.Do(func() { b.machine.Lead(true) })
-	b.lane.Do(b.send)
+	b.executor.Do(func() { b.machine.Lead(true) })
+	b.executor.Do(b.send)
 	return b
 }
 
 func (b *busyLog) send() {
-	b.lane.After(100*time.Millisecond, b.send)
+	b.executor.After(100*time.Millisecond, b.send)
 	if b.paused {
 		return
 	}
@@ -118,12 +122,12 @@ func (b *busyLog) send() {
 	b.worstLag = max(b.worstLag, lag)
 }
 
-func (b *busyLog) NewLane(name string) platform.Lane {
+func (b *busyLog) NewExecutor(name string) platform.Executor {
 	if name != "join" {
-		return b.Env.NewLane(name)
+		return b.Env.NewExecutor(name)
 	}
 	b.workers++
-	return &busyLane{Lane: b.Env.NewLane(name), log: b}
+	return &busyExecutor{Executor: b.Env.NewExecutor(name), log: b}
 }
 
 func (b *busyLog) CPU() time.Duration {
@@ -135,6 +139,11 @@ func (b *busyLog) CPU() time.Duration {
 func (b *busyLog) FS() platform.FS                    { return busyFS{b.Env.FS(), b} }
 func (b *busyLog) View() (*control.View, join.Leases) { return &b.view, b }
 func (b *busyLog) Changed(u, v lease.Position) bool   { return u < v }
+
+func (b *busyLog) SoleLeases(lease.Position) iter.Seq2[address.Address, lease.Span] {
+	b.running.free = b.Uptime() + b.loadTime
+	return func(func(address.Address, lease.Span) bool) {}
+}
 
 func (b *busyLog) EachChange(u, v lease.Position) iter.Seq[lease.Change] {
 	var dst []lease.Change
@@ -151,7 +160,9 @@ func (b *busyLog) Spans(dst []lease.Span, _ address.Address, v lease.Position, f
 func (b *busyLog) SubmitToShard(_ int, entry []byte, done func([]byte, error)) {
 	for data := range piece.Unbundle(entry) {
 		var step hop.Step
-		if err := step.Decode(data); err != nil || step.Number != b.applied+1 {
+		if err := step.Decode(data); err == nil && step.Number <= b.hadBefore {
+			continue
+		} else if err != nil || step.Number != b.applied+1 {
 			b.Fatalf("step %d follows step %d: %v", step.Number, b.applied, err)
 		}
 		b.applied++
@@ -174,6 +185,16 @@ func (b *busyLog) recover() {
 	if b.counts[1] != 0 || b.counts[2] != b.sent || b.workers != 1 {
 		b.Errorf("of %d flows the shard has %v, and there are %d workers", b.sent, b.counts, b.workers)
 	}
+}
+
+func TestNoWorkerStartsWhileAnotherReadsAllLeases(t *testing.T) {
+	b := startBusyLog(t, 0)
+	b.loadTime = 5 * time.Second
+	if b.world.Run(4 * time.Second); b.workers != 1 {
+		t.Errorf("there are %d workers", b.workers)
+	}
+	b.world.Run(time.Minute)
+	b.recover()
 }
 
 func TestCountsSpreadOverLanesOnlyWhenTheyWait(t *testing.T) {
@@ -292,4 +313,50 @@ func TestASmallNodeHasOneWorkerWhoseCorrectionsGoBeforeBacklogs(t *testing.T) {
 		}
 	}
 	b.recover()
+}
+
+// loseLead has the log follow for a while, and returns the files of indexes that it then has.
+func (b *busyLog) loseLead(away time.Duration) (files []string) {
+	b.paused = true
+	b.world.Run(time.Second)
+	b.executor.Do(func() { b.machine.Lead(false) })
+	b.world.Run(away)
+	b.hadBefore = b.applied
+	b.hadBefore = b.applied
+	files, _ = b.FS().List(IndexDir)
+	return files
+}
+
+func TestAFormerLeaderThatReturnsSoonHasItsIndexes(t *testing.T) {
+	b := startBusyLog(t, 0)
+	b.world.Run(20 * time.Second)
+	b.loseLead(10 * time.Second)
+	b.executor.Do(func() { b.machine.Lead(true) })
+	b.world.Run(time.Second)
+	team := b.machine.leader.Load().workers
+	for _, k := range b.machine.state.Blocks {
+		if w := team.indexedBy[k.First]; w == nil || !w.joiner.Indexed(join.Block{ID: k.First}) {
+			t.Fatalf("block %d has no index", k.First)
+		}
+	}
+	b.recover()
+}
+
+func TestAFormerLeadersIndexesAreDeletedInTheEnd(t *testing.T) {
+	for name, end := range map[string]func(*busyLog){
+		"time":   func(b *busyLog) { b.world.Run(formerTime) },
+		"memory": func(b *busyLog) { b.world.Node("a").SetMemory(platform.Memory{Used: 1, Limit: 1}) },
+		"close":  func(b *busyLog) { b.executor.Do(b.machine.Close) },
+	} {
+		b := startBusyLog(t, 0)
+		b.world.Run(5 * time.Second)
+		if len(b.loseLead(5*time.Second)) == 0 {
+			t.Fatal("none was kept")
+		}
+		end(b)
+		b.world.Run(2 * time.Second)
+		if files, _ := b.FS().List(IndexDir); len(files) > 0 {
+			t.Errorf("after %s, %q are left", name, files)
+		}
+	}
 }

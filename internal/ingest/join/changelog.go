@@ -56,6 +56,8 @@ func newChangeLog(at lease.Position) changeLog {
 	return changeLog{base: at, head: at, first: 1, end: 1}
 }
 
+func (l *changeLog) len() int { return int(l.end - l.first) }
+
 func (l *changeLog) at(s serial) *change {
 	return &l.pages[s/pageChanges-l.first/pageChanges][s%pageChanges]
 }

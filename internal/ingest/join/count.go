@@ -23,7 +23,7 @@ func (j *Joiner) Count(t *Tally, b Block) error {
 	err := j.readBlock(b, func(batch *wire.Batch, p Period) {
 		for flows, hops := range j.joinBatch(batch, p) {
 			t.count(flows, hops, &j.decoder, counting{queued: true, portsFrom: j.mover.portsFrom})
-			j.noteMisses(t, flows, hops)
+			j.noteFailures(t, flows, hops)
 			j.note(j.notes, flows, hops)
 			j.indexer.add(flows, j.decoder.wide)
 		}
@@ -91,7 +91,7 @@ func (j *Joiner) countOnce(t *Tally, batches Batches, late bool) error {
 		j.owners.need = periodOf(batch)
 		for flows, hops := range j.joinBatch(batch, p) {
 			if t.count(flows, hops, &j.decoder, how); !late {
-				j.noteMisses(t, flows, hops)
+				j.noteFailures(t, flows, hops)
 			}
 		}
 		j.countRequests(t, batch, p, late)

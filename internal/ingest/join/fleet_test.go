@@ -34,6 +34,8 @@ type shape struct {
 	ipv6 bool
 	// logged makes each flow a request through some container of the first service.
 	logged bool
+	// claimed makes the first leases claims, as those of Kubernetes and of other regions are.
+	claimed bool
 }
 
 const (
@@ -180,7 +182,10 @@ func (f *fleet) deliver(events []scoped) {
 	for network := range max(1, f.networks) {
 		request := api.LeaseRequest{Source: fmt.Sprint("scheduler-", network), Scope: f.scope(network)}
 		for _, e := range events {
-			if e.network == network {
+			if e.network == network && f.claimed && e.Time.Before(epoch.UTC()) {
+				held := api.Period{From: e.Time}
+				request.Claims = append(request.Claims, api.Claim{Address: api.Range(e.Address), Workload: e.Workload, Service: e.Service, Sure: held, Possible: held})
+			} else if e.network == network {
 				request.Events = append(request.Events, e.Event)
 			}
 		}

@@ -6,9 +6,12 @@
 package join
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
-	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/ingest/baseline"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -47,14 +50,14 @@ func (b Block) period() Period { return Period{b.Earliest, b.Latest + 1} }
 // settle ten seconds at a time, which frees about that many.
 const spareFiles = 5
 
-// A Joiner attributes flows as of one lease position. It belongs to one lane.
+// A Joiner attributes flows as of one lease position. It belongs to one executor.
 type Joiner struct {
 	owners  owners
 	at      version
 	settled hop.Time
 	indexes map[uint64]*index // By block.
 	scratch scratch
-	notes   *character.Notes // May be nil.
+	notes   *baseline.Notes // May be nil.
 
 	// The rest is memory that calls reuse.
 	decoder        decoder
@@ -62,6 +65,7 @@ type Joiner struct {
 	hops           [chunkFlows]hop.Key
 	joinedRequests [chunkFlows]joinedRequest
 	misses         []miss
+	failures       []failedAt
 	indexer        indexer
 	mover          mover
 	doubter        doubter
@@ -83,6 +87,9 @@ func New(leases Leases, fs platform.FS, dir string) *Joiner {
 	return j
 }
 
+// CopyFrom has the joiner copy a template's table, whenever that spares it making one. The template may be nil.
+func (j *Joiner) CopyFrom(t *Template) { j.owners.template = t }
+
 // Seek makes v the position that flows are attributed at. Blocks may then be moved from the
 // positions since oldest, and their owners before settled must be the same there as at v.
 // The lease table must still list the changes since oldest, and since the last Seek's v.
@@ -102,7 +109,7 @@ const ManyChanges = 1 << 14
 func (j *Joiner) OnManyChanges(f func(changes int)) { j.owners.onMany = f }
 
 // Changes returns how many lease changes the joiner holds, at about 150 bytes each.
-func (j *Joiner) Changes() int { return int(j.owners.log.end - j.owners.log.first) }
+func (j *Joiner) Changes() int { return j.owners.log.len() }
 
 // Store writes the index of the block that was last counted or indexed, if a lease could still move its
 // flows, and deletes the files that are no longer needed. It may wait for the disk.
@@ -126,6 +133,32 @@ func (j *Joiner) Store() {
 func (j *Joiner) Close() {
 	j.dropIndexes(hop.Forever)
 	j.scratch.trim(0)
+}
+
+// Indexes are those of a joiner that has retired. They say nothing of owners, so any joiner of the same log can use them.
+type Indexes struct {
+	byBlock map[uint64]*index
+	scratch scratch
+}
+
+// Retire ends the joiner, in place of Close.
+func (j *Joiner) Retire() *Indexes {
+	j.scratch.trim(0)
+	x := &Indexes{j.indexes, j.scratch}
+	j.indexes, j.scratch.files, j.scratch.filling = nil, nil, nil
+	return x
+}
+
+// Inherit gives a new joiner another's indexes, and its directory.
+func (j *Joiner) Inherit(x *Indexes) { j.indexes, j.scratch = x.byBlock, x.scratch }
+
+// Blocks returns the ids of those that have an index, in no order.
+func (x *Indexes) Blocks() []uint64 { return slices.Collect(maps.Keys(x.byBlock)) }
+
+// Delete deletes them, with their directory.
+func (x *Indexes) Delete() {
+	(&Joiner{indexes: x.byBlock, scratch: x.scratch}).Close()
+	_ = x.scratch.fs.Remove(x.scratch.dir) // Or else the next start does.
 }
 
 // Indexed reports whether the block has an index.

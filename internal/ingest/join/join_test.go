@@ -52,11 +52,14 @@ type trial struct {
 	disk   *sim.Disk
 	joiner *Joiner
 	tally  Tally
+	// standby, unless it is nil, begins each round.
+	standby func()
 
 	// Few distinct instants make flows land exactly on handovers and windows' ends.
 	grain, length hop.Time
 	addresses     uint32
 	ipv6, logs    bool
+	sidecars      bool // All requests are theirs.
 	// rangeShare is how many of 16 leases are of ranges.
 	rangeShare int
 	scopes     []api.Scope
@@ -233,6 +236,9 @@ func (c *trial) run(leastFlows, ports int) {
 		if c.IntN(8) == 0 {
 			c.joiner.Close()
 			c.joiner = New(c.leases, c.disk, "index")
+		}
+		if c.standby != nil {
+			c.standby()
 		}
 		before := c.leases.position()
 		for range 1 + c.IntN(1<<c.IntN(12)) {

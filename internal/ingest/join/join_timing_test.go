@@ -8,7 +8,8 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/ingest/baseline"
 )
 
 // kestrel is a log's share of 5M flows a second. Its events are as many as in a redeploy
@@ -86,21 +87,30 @@ func BenchmarkLateRange(b *testing.B) {
 	}
 }
 
-// BenchmarkTakeover makes a new leader's first pass, when no block has an index.
+// BenchmarkTakeover makes a pass with a leader's own indexes, with those of its last spell, and with none.
 func BenchmarkTakeover(b *testing.B) {
 	f := newFleet(b, kestrel)
 	for range kestrel.late / time.Second {
 		f.second()
 	}
-	b.Run("scan", func(b *testing.B) {
-		f.moving = 0
-		for b.Loop() {
-			f.count(false)
-			f.joiner.Close()
-			f.pass()
-		}
-		b.ReportMetric(float64(f.moving)/float64(b.N*len(f.blocks)*kestrel.blockFlows), "ns/flow")
-	})
+	passes := func(name string, before func()) {
+		b.Run(name, func(b *testing.B) {
+			f.moving = 0
+			for b.Loop() {
+				f.count(false)
+				before()
+				f.pass()
+			}
+			b.ReportMetric(float64(f.moving)/float64(b.N*len(f.blocks)*kestrel.blockFlows), "ns/flow")
+		})
+	}
+	passes("own", func() {})
+	indexes := f.joiner.Retire()
+	f.joiner = New(f.table, nil, "")
+	f.joiner.Inherit(indexes)
+	f.seek()
+	passes("inherited", func() {})
+	passes("scan", f.joiner.Close)
 	b.Run("index", func(b *testing.B) {
 		for b.Loop() {
 			must(b, f.joiner.Index(f.blocks[0]))
@@ -108,6 +118,30 @@ func BenchmarkTakeover(b *testing.B) {
 		}
 		b.ReportMetric(float64(b.Elapsed())/float64(b.N*kestrel.blockFlows), "ns/flow")
 	})
+}
+
+// BenchmarkFirstCounts times a new leader's first two seconds of flows, with and without a template.
+func BenchmarkFirstCounts(b *testing.B) {
+	for _, claimed := range []bool{false, true} {
+		s := kestrel
+		s.claimed, s.restarts = claimed, 0
+		f, template := newFleet(b, s), new(Template)
+		for range containers / warmReads * 2 {
+			template.Keep(f.table, f.position, f.position, 1)
+		}
+		for _, t := range []*Template{nil, template} {
+			b.Run(fmt.Sprint("claimed=", claimed, "/template=", t != nil), func(b *testing.B) {
+				for b.Loop() {
+					f.joiner.Close()
+					f.joiner = New(f.table, platform.DirFS(b.TempDir()), "index")
+					f.joiner.CopyFrom(t)
+					for range 4 {
+						f.count(false)
+					}
+				}
+			})
+		}
+	}
 }
 
 // BenchmarkCount counts and indexes one block of a calm fleet, and takes notes for the labels.
@@ -126,11 +160,11 @@ func BenchmarkCount(b *testing.B) {
 				}
 			}
 			slices.Sort(usual)
-			u := character.NewUsual(slices.Compact(usual), epoch, 5e6, containers)
+			u := baseline.NewUsual(slices.Compact(usual), epoch, 5e6, containers)
 			var times []time.Duration
 			for b.Loop() {
 				f.counting = 0
-				f.joiner.TakeNotes(character.NewNotes(u, 1))
+				f.joiner.TakeNotes(baseline.NewNotes(u, 1))
 				f.count(false)
 				f.pass()
 				times = append(times, f.counting)

@@ -256,6 +256,9 @@ func (m *model) joinByPort(t totals, when hop.Time, caller, callee hop.Party, to
 			add(hop.Relayed, caller, callee, c)
 		}
 	}
+	if c.Failed > 0 && callee.Service() != hop.Unattributed && callee.Role() != hop.VirtualIP {
+		t.add(row{deltaKey{window: when.Window(), kind: hop.FailedAt}, hop.IPKey(hop.HashIP(to.IP), callee, port)}, hop.Count{Flows: 1})
+	}
 	if c.Failed == 0 || callee.Service() != hop.Unattributed {
 		return
 	}

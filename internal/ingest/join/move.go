@@ -36,6 +36,8 @@ type mover struct {
 	retractedRequests, assertedRequests []joinedRequest
 	// Missed has the misses that were found in version was, and missing those in version is.
 	missed, missing []miss
+	// Likewise for the failed flows whose callee changes.
+	failed, failing []failedAt
 
 	// These serve lookUp. It looks at the records of the touched ids, and of all from wholeFrom on.
 	touched   idSet
@@ -82,6 +84,8 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 	if j.owners.err == nil {
 		t.addReleased(missed, -1)
 		t.addReleased(missing, 1)
+		t.addFailedAt(m.failed, -1)
+		t.addFailedAt(m.failing, 1)
 		t.add(m.retracted, -1)
 		t.add(m.asserted, 1)
 		t.addRequests(m.retractedRequests, -1, false)
@@ -106,7 +110,7 @@ func (m *mover) reset() {
 	m.memo.use(m.owners.table, m.was, m.is)
 	m.found, m.wide, m.retracted, m.asserted = m.found[:0], m.wide[:0], m.retracted[:0], m.asserted[:0]
 	m.retractedRequests, m.assertedRequests = m.retractedRequests[:0], m.assertedRequests[:0]
-	m.missed, m.missing = m.missed[:0], m.missing[:0]
+	m.missed, m.missing, m.failed, m.failing = m.missed[:0], m.missing[:0], m.failed[:0], m.failing[:0]
 }
 
 func (m *mover) fillSieve() {
@@ -197,6 +201,9 @@ func (m *mover) judgeFlow(f *flow) error {
 	}
 	if m.book[f.code()].marks()&wire.MarkFailed != 0 {
 		m.missed, m.missing = m.appendMiss(m.missed, f, srcWas, dstWas), m.appendMiss(m.missing, f, srcIs, dstIs)
+		if dstWas != dstIs {
+			m.failed, m.failing = m.appendFailedAt(m.failed, f, dstWas), m.appendFailedAt(m.failing, f, dstIs)
+		}
 	}
 	return nil
 }

@@ -6,15 +6,15 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/ingest/baseline"
 	"github.com/leasemap/leasemap/wire"
 )
 
 // TakeNotes has Count write in notes, until it is called with nil.
-func (j *Joiner) TakeNotes(notes *character.Notes) { j.notes = notes }
+func (j *Joiner) TakeNotes(notes *baseline.Notes) { j.notes = notes }
 
 // Note takes the notes on a block that was counted without them.
-func (j *Joiner) Note(notes *character.Notes, b Block) error {
+func (j *Joiner) Note(notes *baseline.Notes, b Block) error {
 	j.begin()
 	j.owners.need = b.period()
 	err := b.Read(func(batch *wire.Batch, p Period) bool {
@@ -27,12 +27,12 @@ func (j *Joiner) Note(notes *character.Notes, b Block) error {
 }
 
 // note writes down the few flows of a chunk that are wanted.
-func (j *Joiner) note(notes *character.Notes, flows []flow, hops []hop.Key) {
+func (j *Joiner) note(notes *baseline.Notes, flows []flow, hops []hop.Key) {
 	if notes == nil {
 		return
 	}
 	var places [chunkFlows]uint8
-	var ends [2]character.End
+	var ends [2]baseline.End
 	strays := notes.Strays(&places, hops)
 	for i := range notes.Sample(len(flows)) {
 		if _, stray := slices.BinarySearch(strays, uint8(i)); stray || !j.decoder.counts(i) {
@@ -49,7 +49,7 @@ func (j *Joiner) note(notes *character.Notes, flows []flow, hops []hop.Key) {
 			continue
 		}
 		for e, w := range flows[i].ends {
-			ends[e] = character.End{Address: *j.addressOf(w, &ends[e].Address), Unlisted: !w.hasID()}
+			ends[e] = baseline.End{Address: *j.addressOf(w, &ends[e].Address), Unlisted: !w.hasID()}
 		}
 		notes.AddStray(flows[i].time, hops[i], &ends[source], &ends[destination])
 	}

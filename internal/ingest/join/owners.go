@@ -2,6 +2,7 @@ package join
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -42,6 +43,9 @@ const spareAddresses = 256
 type owners struct {
 	leases Leases
 	onMany func(changes int)
+	// template may be nil. MaxChanges, unless it is zero, is the size at which the log counts as full.
+	template   *Template
+	maxChanges int
 	*table
 	tenures []tenure // By id.
 	ranges  rangeMap[leasedRange]
@@ -89,7 +93,7 @@ func (o *owners) seek(oldest, v lease.Position) {
 	if o.table == nil || o.isWorn() || o.log.end > maxSerial || oldest < o.log.base {
 		o.load(oldest, head, spareAddresses)
 	}
-	for spare := spareAddresses; !o.advance(head); spare *= 2 {
+	for spare := spareAddresses; !o.advance(max(head, o.log.head)); spare *= 2 {
 		o.load(oldest, head, spare)
 	}
 	o.log.trim(oldest)
@@ -99,24 +103,71 @@ func (o *owners) seek(oldest, v lease.Position) {
 // load starts afresh, with an empty log at oldest and the addresses that have leases at
 // head. That is also how those leave whose events have all been archived.
 func (o *owners) load(oldest, head lease.Position, spare int) {
+	if o.template.copyTo(o, oldest, head) {
+		return
+	}
 	var keys []slot
+	var others []address.Address // Those that a key can't hold.
 	for a := range o.leases.Addresses(head) {
+		key := keyOf(&a)
 		if !a.IsRange() {
-			keys = append(keys, keyOf(&a))
+			keys = append(keys, key)
+		}
+		if a.IsRange() || key.isWide() {
+			others = append(others, a)
 		}
 	}
 	o.table, o.ranges, o.log = newTable(keys, spare), rangeMap[leasedRange]{}, newChangeLog(oldest)
-	o.tenures, o.past, o.former = platform.MakeTable[tenure](len(o.slots)), nil, nil
-	// Only archiving changes what is listed at a position, and it adds nothing.
-	for a := range o.leases.Addresses(head) {
-		o.intern(&a)
-	}
-	o.maxRanges = 2*o.ranges.size + spare
-	for a, s := range o.leases.SoleLeases(oldest) {
-		if id, listed := o.find(keyOf(&a), &a); listed && !a.IsRange() {
-			o.tenures[id].since, o.tenures[id].last = s.From, holderOf(s)
+	o.tenures, o.past, o.former, o.madeAt = platform.MakeTable[tenure](len(o.slots)), nil, nil, head
+	for chunk := range slices.Chunk(keys, chunkFlows) {
+		platform.Prefetch(o.ordinals, o.fetchHomes(chunk))
+		for _, key := range chunk {
+			if !key.isWide() {
+				o.internKey(key, nil)
+			}
 		}
 	}
+	for i := range others {
+		o.intern(&others[i])
+	}
+	o.maxRanges = 2*o.ranges.size + spare
+	o.loadSoleLeases(oldest)
+}
+
+// loadSoleLeases goes a chunk at a time, so that the cache misses overlap.
+func (o *owners) loadSoleLeases(at lease.Position) {
+	var ips [chunkFlows]address.Address
+	var tenures [chunkFlows]tenure
+	keys := make([]slot, 0, chunkFlows)
+	flush := func() {
+		platform.Prefetch(o.tenures, o.fetchHomes(keys))
+		for i, key := range keys {
+			if id, listed := o.find(key, &ips[i]); listed {
+				o.tenures[id].since, o.tenures[id].last = tenures[i].since, tenures[i].last
+			}
+		}
+		keys = keys[:0]
+	}
+	for a, s := range o.leases.SoleLeases(at) {
+		if a.IsRange() {
+			continue
+		}
+		ips[len(keys)], tenures[len(keys)] = a, tenure{since: s.From, last: holderOf(s)}
+		if keys = append(keys, keyOf(&a)); len(keys) == chunkFlows {
+			flush()
+		}
+	}
+	flush()
+}
+
+// fetchHomes brings the first slots of up to a chunk of keys into the cache, and returns their ids.
+func (o *owners) fetchHomes(keys []slot) []addressID {
+	ids := o.probe.ids[:len(keys)]
+	for i, key := range keys {
+		ids[i] = o.home(key)
+	}
+	platform.Prefetch(o.slots, ids)
+	return ids
 }
 
 func (o *owners) intern(a *address.Address) (addressID, *tenure) {
@@ -137,7 +188,7 @@ func (o *owners) advance(v lease.Position) bool {
 		if taken++; taken%ManyChanges == 0 && o.onMany != nil {
 			o.onMany(taken)
 		}
-		if o.isFull() || o.ranges.size >= o.maxRanges {
+		if o.isFull() || o.ranges.size >= o.maxRanges || o.maxChanges > 0 && o.log.len() >= o.maxChanges {
 			return false
 		}
 		if c.From < o.horizon {

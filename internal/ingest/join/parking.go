@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
@@ -119,6 +120,9 @@ func (j *Joiner) pickRequests(p *Picker, b *wire.Batch, within Period) {
 				a.Network = d.scope.network
 			}
 			from, last := ended-hop.Time(r.Duration+r.Precision), min(ended+hop.Time(r.Precision), ended.Window().End()-1)
+			if ip == r.Backend {
+				from = from.Add(-min(time.Duration(r.SilentSeconds)*time.Second, api.MaxRequestSpan))
+			}
 			found = ip != (wire.Addr{}) && p.doubts(j.doubter.ofAddress(&a), from, last) || found
 		}
 		if r.SrcPort = 0; found {
@@ -235,7 +239,7 @@ func On(shelf hop.Shelf) func(hop.Window) hop.Shelf {
 // AddDeltas adds some rows, times a sign, to the shelf of each one's window.
 func (t *Tally) AddDeltas(deltas []hop.Delta, sign int64, shelf func(hop.Window) hop.Shelf) {
 	for _, d := range deltas {
-		counters := t.counters(deltaKey{window: d.Window, late: d.Late, kind: d.Kind, via: d.Via, shelf: shelf(d.Window), split: d.Kind == hop.Flow})
+		counters := t.counters(deltaKey{window: d.Window, late: d.Late, kind: d.Kind, via: d.Via, grade: d.Grade, shelf: shelf(d.Window), split: d.Kind == hop.Flow})
 		counters[0].reserve(len(d.Rows), dense)
 		for i := range d.Rows {
 			for m := range counters {

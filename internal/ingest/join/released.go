@@ -8,7 +8,6 @@ import (
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
-	"github.com/leasemap/leasemap/wire"
 )
 
 const (
@@ -28,7 +27,7 @@ type miss struct {
 }
 
 func (o *owners) isMiss(marks uint32, callee hop.Party) bool {
-	return marks&(wire.MarkFailed|wire.MarksUncounted) == wire.MarkFailed && o.leases.IsNobody(callee.Service())
+	return isFailure(marks) && o.leases.IsNobody(callee.Service())
 }
 
 // soughtFrom returns the first time whose owner may be the last for a flow.
@@ -121,15 +120,23 @@ func (t *Tally) addReleased(misses []miss, n int64) {
 	}
 }
 
-// noteMisses takes those of the last chunk, for countMisses.
-func (j *Joiner) noteMisses(t *Tally, flows []flow, hops []hop.Key) {
+// noteFailures counts the last chunk's failed flows by IP, and takes its misses for countMisses.
+func (j *Joiner) noteFailures(t *Tally, flows []flow, hops []hop.Key) {
 	var spare address.Address
+	j.failures = j.failures[:0]
 	for i, marks := range j.decoder.marks {
-		if j.owners.isMiss(marks, hops[i].Callee()) && flows[i].time >= j.mover.portsFrom {
-			to := j.addressOf(flows[i].ends[destination], &spare)
-			j.misses = append(j.misses, miss{to: *to, time: flows[i].time, key: hops[i].WithPort(uint16(j.decoder.ports[i]))})
+		if !isFailure(marks) || flows[i].time < j.mover.portsFrom {
+			continue
+		}
+		to, callee, port := j.addressOf(flows[i].ends[destination], &spare), hops[i].Callee(), uint16(j.decoder.ports[i])
+		if hasIP(callee) {
+			j.failures = append(j.failures, failedAt{flows[i].time.Window(), hop.IPKey(hop.HashIP(to.IP), callee, port)})
+		}
+		if j.owners.leases.IsNobody(callee.Service()) {
+			j.misses = append(j.misses, miss{to: *to, time: flows[i].time, key: hops[i].WithPort(port)})
 		}
 	}
+	t.addFailedAt(j.failures, 1)
 	if len(j.misses) >= maxMisses {
 		j.countMisses(t)
 	}

@@ -192,7 +192,7 @@ func (c *town) named(got totals) map[hop.Window]map[recompute.PortRow]recompute.
 		if r.kind != hop.Answered {
 			row.Caller, row.CallerRole = c.table.Name(caller.Service()), roles[caller.Role()]
 		}
-		if r.kind.ByPort() {
+		if r.kind.ByPort() && !r.kind.ByIP() {
 			addPortRow(rows, r.window, row, count)
 		}
 	}

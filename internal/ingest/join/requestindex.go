@@ -19,9 +19,9 @@ type requestIndex struct {
 }
 
 // A record has a request's last, how long before that its from is and its port, its upstream, its
-// flags and which ends are wide, and then each end spelled out.
+// silence, its grade, its flags and which ends are wide, and then each end spelled out.
 const (
-	requestHeadBytes   = 8 + 8 + 4 + 1
+	requestHeadBytes   = 8 + 8 + 4 + 2 + 1 + 1
 	narrowRequestBytes = requestHeadBytes + requestEnds*narrowBytes
 	wideFlagsAt        = 4
 	// bucketRequests is as bucketFlows. A record is over four times as long as a flow's.
@@ -34,7 +34,7 @@ func appendRequest(dst []byte, r *request, wide wideAddresses) []byte {
 		flags |= byte(oneIf(w.isWide())) << (wideFlagsAt + e)
 	}
 	dst = le.AppendUint64(le.AppendUint64(dst, uint64(r.last)), uint64(r.last-r.from)<<portBits|uint64(r.port))
-	dst = append(le.AppendUint32(dst, r.upstream), flags)
+	dst = append(le.AppendUint16(le.AppendUint32(dst, r.upstream), r.silence), byte(r.grade), flags)
 	for _, w := range r.ends {
 		dst = appendSpelled(dst, w, wide)
 	}
@@ -45,6 +45,7 @@ func appendRequest(dst []byte, r *request, wide wideAddresses) []byte {
 func readRequest(r *request, records []byte, wide *wideAddresses) []byte {
 	le, flags := binary.LittleEndian, records[requestHeadBytes-1]
 	r.last, r.upstream, r.flags = hop.Time(le.Uint64(records)), le.Uint32(records[16:]), requestFlags(flags%(1<<wideFlagsAt))
+	r.silence, r.grade = le.Uint16(records[20:]), hop.Grade(records[requestHeadBytes-2])
 	span := le.Uint64(records[8:])
 	r.from, r.port = r.last-hop.Time(span>>portBits), uint16(span)
 	records = records[requestHeadBytes:]
@@ -85,7 +86,7 @@ func (x *requestIndexer) add(requests []request, wide wideAddresses) {
 		r, before := &requests[i], len(x.records)
 		x.records = appendRequest(x.records, r, wide)
 		x.filed = append(x.filed, filing{[...]uint32{hashOf(wide.key(r.ends[client])), hashOf(wide.key(r.ends[callee]))}, uint32(len(x.records) - before)})
-		if key, n := wide.key(r.ends[middlebox]), len(x.middleboxes); r.flags&bySidecar == 0 && (n == 0 || x.middleboxes[n-1] != key) {
+		if key, n := wide.key(r.ends[middlebox]), len(x.middleboxes); r.needsMiddlebox() && (n == 0 || x.middleboxes[n-1] != key) {
 			x.middleboxes = append(x.middleboxes, key)
 		}
 	}

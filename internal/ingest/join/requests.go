@@ -2,9 +2,12 @@ package join
 
 import (
 	"iter"
+	"math"
 	"slices"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -26,8 +29,26 @@ type request struct {
 	ends     [requestEnds]endWord
 	upstream uint32
 	port     uint16 // The callee's.
-	flags    requestFlags
+	// silence is how many seconds before from its backend last answered, if that did not answer this request.
+	silence uint16
+	flags   requestFlags
+	grade   hop.Grade
 }
+
+// needsMiddlebox reports whether that end's owner may bear on how the request counts. It stands in for a silent backend that has changed hands.
+func (r *request) needsMiddlebox() bool { return r.flags&bySidecar == 0 || r.silence != 0 }
+
+const (
+	// forgotten is the silence of a backend that last answered before the leases that are kept.
+	forgotten = math.MaxUint16
+	// changedHands stands for the owner of a silent backend that may not be the one that was meant.
+	changedHands = hop.NoMiddlebox
+	// stalled is the grade of an open connection that gets no answer. No row has it.
+	stalled hop.Grade = math.MaxUint8
+)
+
+// switchingProtocols is the status of a WebSocket.
+const switchingProtocols = 101
 
 type requestFlags uint8
 
@@ -73,12 +94,13 @@ func (d *decoder) requests(b *wire.Batch, p Period) iter.Seq[[]request] {
 				span := hop.Time(details.Duration(n)) + precision
 				r.from, r.last = max(0, ended-span), min(ended+precision, ended.Window().End()-1)
 				r.upstream, r.port = details.Upstreams[n], uint16(details.BackendPorts[n])
-				r.flags = erred*requestFlags(oneIf(wire.IsError(details.Status(n)))) | bySidecar*requestFlags(oneIf(details.Sidecar(n)))
+				r.flags = erred*requestFlags(oneIf(wire.IsError(details.Status(n)))) | bySidecar*requestFlags(oneIf(details.Sidecar(n) || details.Sampled(n)))
+				r.grade, r.silence = gradeOf(details, n), silenceOf(details, n, time.Duration(span))
 				if span > hop.Time(api.MaxRequestSpan) {
 					r.from, r.flags = r.last, r.flags|tooLong
 				}
 				if ips[callee][n] == (wire.Addr{}) {
-					ips[callee][n], r.port, r.flags = ips[middlebox][n], uint16(ports[n]), r.flags|noBackend
+					ips[callee][n], r.port, r.silence, r.flags = ips[middlebox][n], uint16(ports[n]), 0, r.flags|noBackend
 				}
 			}
 			d.wide = slices.Grow(d.wide[:0], requestEnds*len(chunk))
@@ -97,20 +119,53 @@ func (d *decoder) requests(b *wire.Batch, p Period) iter.Seq[[]request] {
 	}
 }
 
+func gradeOf(d *wire.Details, i int) hop.Grade {
+	g := hop.NewGrade(time.Duration(d.Duration(i)), d.Stream(i) || d.Status(i) == switchingProtocols, d.Sampled(i))
+	switch {
+	case d.Stalled(i):
+		return stalled
+	case d.Interrupted(i):
+		return g&hop.Sampled | hop.Interrupted
+	}
+	return g
+}
+
+func silenceOf(d *wire.Details, i int, span time.Duration) uint16 {
+	seconds := d.SilentSeconds(i)
+	if seconds > 0 && time.Duration(seconds)*time.Second > api.MaxRequestSpan-span {
+		return forgotten
+	}
+	return uint16(seconds)
+}
+
 // A joinedRequest is ready to be counted or moved.
 type joinedRequest struct {
 	window   hop.Window
 	hop      hop.Key
 	via      hop.Party // Of its middlebox, or hop.NoMiddlebox.
 	upstream uint32
+	ip       hop.IPHash // Its callee's, unless it was good and quick.
 	flags    requestFlags
+	grade    hop.Grade
 }
 
-func (j *joinedRequest) set(r *request, owners *[requestEnds]hop.Party) {
+func (j *joinedRequest) set(r *request, wide wideAddresses, owners *[requestEnds]hop.Party) {
+	if j.ip = 0; r.flags&erred != 0 || longBucket(r.grade) != 0 {
+		var spare address.Address
+		j.ip = hop.HashIP(wide.address(r.ends[callee], &spare).IP)
+	}
 	if r.flags&tooLong != 0 {
 		owners = new([requestEnds]hop.Party)
 	}
 	j.window, j.hop, j.upstream, j.flags = r.last.Window(), hop.NewKey(owners[client], owners[callee], r.port), r.upstream, r.flags
+	if owners[callee] == changedHands {
+		j.hop, j.flags = hop.NewKey(owners[client], owners[middlebox], 0), j.flags|noBackend
+	}
+	if j.grade = r.grade; r.grade.IsSampled() {
+		j.upstream = 0
+	} else if j.flags&(noBackend|erred) == noBackend|erred && r.upstream != 0 { // An answer moves it to its upstream's edge, by rows that have no grade.
+		j.grade = 0
+	}
 	if j.via = hop.NewParty(owners[middlebox].Service(), hop.Plain); r.flags&bySidecar != 0 {
 		j.via = hop.NoMiddlebox
 	}
@@ -135,7 +190,7 @@ func (j *Joiner) joinRequests(b *wire.Batch, p Period) iter.Seq2[[]request, []jo
 			}
 			joined := j.joinedRequests[:len(requests)]
 			for i := range joined {
-				joined[i].set(&requests[i], &[...]hop.Party{found[client][i], found[callee][i], found[middlebox][i]})
+				joined[i].set(&requests[i], j.decoder.wide, &[...]hop.Party{found[client][i], found[callee][i], found[middlebox][i]})
 			}
 			if !yield(requests, joined) {
 				return
@@ -153,19 +208,38 @@ func (o *owners) resolveThrough(found *parties, spare []flow, requests []request
 	o.fetchSome(spare, source, o.identify(&o.probe, found, spare, source, wide))
 	for i := range requests {
 		r, w := &requests[i], spare[i].ends[source]
-		if slot(found[i]) != slow && r.from >= recent {
+		if slot(found[i]) != slow && r.from >= recent && (e != callee || r.silence == 0) {
 			continue
 		}
-		if found[i] = o.soleOwner(w, wide, r, v); w.hasID() && o.tenures[w.id()].isSteady(v, recent) {
+		if found[i] = o.ownerOfEnd(w, wide, r, e, v); w.hasID() && o.tenures[w.id()].isSteady(v, recent) {
 			o.slots[w.id()] = o.slots[w.id()]&^slow | slot(o.tenures[w.id()].last.party())
 		}
 	}
 }
 
-// soleOwner returns who owned an end that has been looked up all through a request, or nobody.
-func (o *owners) soleOwner(w endWord, wide wideAddresses, r *request, v version) hop.Party {
-	first, same := o.owner(w, wide, r.from, v)
-	for same.Until <= r.last && first != 0 {
+// ownerOfEnd returns who owned an end that has been looked up all through a request, or nobody. A backend that did not answer is
+// known to be the one that was meant only if it has had that owner since it last did.
+func (o *owners) ownerOfEnd(w endWord, wide wideAddresses, r *request, e int, v version) hop.Party {
+	if e != callee || r.silence == 0 {
+		return o.soleOwner(w, wide, r.from, r.last, v)
+	}
+	var before hop.Party
+	if answered := max(0, r.from.Add(-time.Duration(r.silence)*time.Second)); r.silence != forgotten {
+		if sole := o.soleOwner(w, wide, answered, r.last, v); sole != 0 {
+			return sole
+		}
+		before, _ = o.owner(w, wide, answered, v)
+	}
+	if now, _ := o.owner(w, wide, r.last, v); before == 0 && now == 0 {
+		return 0
+	}
+	return changedHands
+}
+
+// soleOwner returns who owned an address all through [from, last], or nobody.
+func (o *owners) soleOwner(w endWord, wide wideAddresses, from, last hop.Time, v version) hop.Party {
+	first, same := o.owner(w, wide, from, v)
+	for same.Until <= last && first != 0 {
 		var next hop.Party
 		if next, same = o.owner(w, wide, same.Until, v); next != first {
 			return 0
@@ -190,11 +264,11 @@ func (m *mover) judgeRequest(r *request, wide wideAddresses) {
 	var was, is [requestEnds]hop.Party
 	for e, w := range r.ends {
 		w = m.owners.lookedUp(w, wide)
-		was[e], is[e] = m.owners.soleOwner(w, wide, r, m.was), m.owners.soleOwner(w, wide, r, m.is)
+		was[e], is[e] = m.owners.ownerOfEnd(w, wide, r, e, m.was), m.owners.ownerOfEnd(w, wide, r, e, m.is)
 	}
 	var before, after joinedRequest
-	before.set(r, &was)
-	if after.set(r, &is); before != after {
+	before.set(r, wide, &was)
+	if after.set(r, wide, &is); before != after {
 		m.retractedRequests, m.assertedRequests = append(m.retractedRequests, before), append(m.assertedRequests, after)
 	}
 }
@@ -218,26 +292,26 @@ func (t *Tally) addRequests(all []joinedRequest, n int64, late bool) {
 	var spare [chunkFlows]joinedRequest
 	for requests := range slices.Chunk(all, chunkFlows) {
 		for len(requests) > 0 {
-			window, via := requests[0].window, requests[0].via
+			window, via, grade := requests[0].window, requests[0].via, requests[0].grade
 			lists := &t.requestKeys
 			for i := range lists {
 				lists[i] = lists[i][:0]
 			}
 			rest := spare[:0]
 			for i := range requests {
-				if r := &requests[i]; r.window == window && r.via == via {
+				if r := &requests[i]; r.window == window && r.via == via && r.grade == grade {
 					r.appendKeys(lists)
 				} else {
 					rest = append(rest, *r)
 				}
 			}
-			t.addRequestKeys(deltaKey{window: window, late: late, via: via}, n)
+			t.addRequestKeys(deltaKey{window: window, late: late, via: via, grade: grade}, n)
 			requests = rest
 		}
 	}
 }
 
-// addRequestKeys adds n for each of the requestKeys, which are of one window and one middlebox.
+// addRequestKeys adds n for each of the requestKeys, which are of one window, one middlebox and one grade.
 func (t *Tally) addRequestKeys(of deltaKey, n int64) {
 	for i, keys := range t.requestKeys {
 		if len(keys) == 0 {
@@ -246,6 +320,16 @@ func (t *Tally) addRequestKeys(of deltaKey, n int64) {
 		s, key := requestSums[i], of
 		if key.kind = s.kind; s.direct {
 			key.via = hop.NoMiddlebox
+		} else if s.kind == hop.Witness {
+			key.via = 0
+		}
+		if s.kind != hop.Request {
+			key.grade = 0
+		}
+		if s.kind == hop.ErredAt {
+			if key.via = 0; of.late {
+				continue
+			}
 		}
 		if c := &t.counters(key)[s.measure]; n == 1 && !of.late {
 			c.count(keys)
@@ -260,7 +344,9 @@ const (
 	toBackend = 2 * iota
 	toMiddlebox
 	unserved
+	witnessed
 	served
+	erredAt = served + 1
 )
 
 var requestSums = [...]struct {
@@ -271,12 +357,18 @@ var requestSums = [...]struct {
 	toBackend: {kind: hop.Request}, {kind: hop.Request, measure: 1},
 	toMiddlebox: {kind: hop.Request, direct: true}, {kind: hop.Request, measure: 1, direct: true},
 	unserved: {kind: hop.Unserved}, {kind: hop.Unserved, measure: 1},
-	served: {kind: hop.Served},
+	witnessed: {kind: hop.Witness}, {kind: hop.Witness, measure: 1},
+	served:  {kind: hop.Served},
+	erredAt: {kind: hop.ErredAt},
 }
 
 func (j *joinedRequest) appendKeys(lists *[len(requestSums)][]hop.Key) {
 	sum, failed := toBackend, j.flags&erred != 0
 	switch {
+	case j.grade == stalled:
+		if sum, failed = witnessed, true; j.flags&noBackend != 0 || j.hop.Caller().Service() == hop.Unattributed || j.hop.Callee().Service() == hop.Unattributed {
+			return
+		}
 	case j.flags&noBackend != 0:
 		if sum = toMiddlebox; failed && j.upstream != 0 {
 			key := hop.UpstreamKey(j.hop.Caller(), j.upstream)
@@ -287,5 +379,8 @@ func (j *joinedRequest) appendKeys(lists *[len(requestSums)][]hop.Key) {
 	}
 	if lists[sum] = append(lists[sum], j.hop); failed {
 		lists[sum+1] = append(lists[sum+1], j.hop)
+	}
+	if bucket := longBucket(j.grade); (failed || bucket != 0) && sum == toBackend && hasIP(j.hop.Callee()) {
+		lists[erredAt] = append(lists[erredAt], hop.IPKey(j.ip, j.hop.Callee(), bucket*uint16(oneIf(!failed))))
 	}
 }

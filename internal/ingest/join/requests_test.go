@@ -29,6 +29,16 @@ func TestRequestsAddUpToAPlainJoin(t *testing.T) {
 	}
 }
 
+// No other line of their blocks then has the address that they dialled as its middlebox.
+func TestSidecarsRequestsAloneAddUpToAPlainJoin(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	for seed := range uint64(50) {
+		c := newTrial(t, seed, new(coverage))
+		c.logs, c.sidecars = true, true
+		c.run(1, 3)
+	}
+}
+
 // asLog turns a batch's flows into requests.
 func (c *trial) asLog(b *sent) {
 	middleboxes := [...]wire.Addr{c.ip(), wire.Addr4(10<<24 | 1<<20)} // The second is seldom leased.
@@ -36,44 +46,78 @@ func (c *trial) asLog(b *sent) {
 	for _, f := range b.flows {
 		r := wire.Request{
 			Time: f.Time, Src: f.Src, Dst: middlebox, DstPort: 80, Backend: f.Dst, BackendPort: f.DstPort,
-			Status: [...]uint16{200, 200, 499, 500, 0}[c.IntN(5)], Upstream: c.Uint32N(3) << 30, Sidecar: c.IntN(8) == 0,
+			Status: [...]uint16{200, 200, 499, 500, 0}[c.IntN(5)], Upstream: c.Uint32N(3) << 30, Sidecar: c.IntN(8) == 0 || c.sidecars,
 			Duration:  [...]int64{0, 1, int64(c.grain), c.Int64N(3e10), int64(api.MaxRequestSpan)}[c.IntN(5)],
 			Precision: [...]int64{0, 0, 1, int64(c.grain)}[c.IntN(4)],
 		}
-		if c.IntN(6) == 0 {
+		switch c.IntN(12) {
+		case 0, 1:
 			r.Backend, r.BackendPort = wire.Addr{}, 0
+		case 2:
+			r.Stalled = true
+		case 3, 4, 5:
+			r.SilentSeconds = [...]uint32{1, 1 + c.Uint32N(60), 1 + c.Uint32N(3600), 1 << 16}[c.IntN(4)]
 		}
 		b.requests = append(b.requests, r)
 	}
 	b.flows = nil
 }
 
+func (m *model) placed(scope api.Scope, ip wire.Addr) address.Address {
+	return address.From(m.Network(scope.NetworkOf(api.Range(ip.Netip()))), ip.Netip())
+}
+
+// spanOf returns the times of a request from some seconds before its start, and whether their leases are known.
+func spanOf(r wire.Request, seconds uint32) (from, until hop.Time, known bool) {
+	ended := hop.Time(r.Time)
+	from = (ended - hop.Time(r.Duration+r.Precision)).Add(-time.Duration(seconds) * time.Second)
+	return from, min(ended+hop.Time(r.Precision)+1, ended.Window().End()), time.Duration(ended-from) <= api.MaxRequestSpan
+}
+
+func (m *model) ownerSince(scope api.Scope, ip wire.Addr, r wire.Request, seconds uint32) hop.Party {
+	from, until, known := spanOf(r, seconds)
+	a, v := m.placed(scope, ip), m.position()
+	party := m.owner(a, v, from).Party
+	for _, place := range covering(a) {
+		own := m.byAddress[place]
+		for _, e := range own[firstAfter(own, from):firstAfter(own, until-1)] {
+			if !known || m.owner(a, v, e.From).Party != party {
+				return 0
+			}
+		}
+	}
+	return party * hop.Party(oneIf(known))
+}
+
+func (m *model) mayHaveChangedHands(scope api.Scope, r wire.Request) bool {
+	answered, until, knownThen := spanOf(r, r.SilentSeconds)
+	_, _, known := spanOf(r, 0)
+	a, v := m.placed(scope, r.Backend), m.position()
+	return m.ownerSince(scope, r.Backend, r, r.SilentSeconds) == 0 && (knownThen && m.owner(a, v, answered).Party != 0 || known && m.owner(a, v, until-1).Party != 0)
+}
+
 // joinRequests adds the batch's requests to t, one by one, at the newest position.
 func (m *model) joinRequests(t totals, b sent, late bool) {
-	scope, v := b.scope.Normal(), m.position()
+	scope := b.scope.Normal()
 	for _, r := range b.requests {
 		ended := hop.Time(r.Time)
 		if !b.period.has(ended) {
 			continue
 		}
-		owner := func(ip wire.Addr) hop.Party {
-			a := address.From(m.Network(scope.NetworkOf(api.Range(ip.Netip()))), ip.Netip())
-			from, until := ended-hop.Time(r.Duration+r.Precision), min(ended+hop.Time(r.Precision)+1, ended.Window().End())
-			party := m.owner(a, v, from).Party
-			for _, place := range covering(a) {
-				own := m.byAddress[place]
-				for _, e := range own[firstAfter(own, from):firstAfter(own, until-1)] {
-					if time.Duration(ended-from) > api.MaxRequestSpan || m.owner(a, v, e.From).Party != party {
-						return 0
-					}
-				}
-			}
-			return party * hop.Party(oneIf(time.Duration(ended-from) <= api.MaxRequestSpan))
+		owner := func(ip wire.Addr) hop.Party { return m.ownerSince(scope, ip, r, 0) }
+		if r.SilentSeconds > 0 && m.mayHaveChangedHands(scope, r) {
+			r.Backend, r.DstPort = wire.Addr{}, 0
 		}
 		add := func(kind hop.Kind, via hop.Party, key hop.Key, failed bool) {
 			t.add(row{deltaKey{window: ended.Window(), late: late, kind: kind, via: via}, key}, hop.Count{Flows: 1, Failed: int64(oneIf(failed))})
 		}
 		client, via, failed := owner(r.Src), hop.NewParty(owner(r.Dst).Service(), hop.Plain), r.Status == 0 || r.Status >= 500
+		if r.Stalled {
+			if callee := owner(r.Backend); client.Service() != hop.Unattributed && callee.Service() != hop.Unattributed {
+				add(hop.Witness, 0, hop.NewKey(client, callee, r.BackendPort), true)
+			}
+			continue
+		}
 		if r.Sidecar {
 			via = hop.NoMiddlebox
 		}
@@ -84,8 +128,17 @@ func (m *model) joinRequests(t totals, b sent, late bool) {
 			continue
 		}
 		backend := owner(r.Backend)
+		t.addByIP(&r, backend, failed, late)
 		if add(hop.Request, via, hop.NewKey(client, backend, r.BackendPort), failed); r.Upstream != 0 && backend.Service() != hop.Unattributed {
 			add(hop.Served, via, hop.UpstreamKey(backend, r.Upstream), false)
 		}
+	}
+}
+
+func (t totals) addByIP(r *wire.Request, backend hop.Party, failed, late bool) {
+	took := time.Duration(r.Duration)
+	if !late && (failed || took > time.Second && !r.Stream) && backend.Service() != hop.Unattributed && backend.Role() != hop.VirtualIP {
+		key := hop.IPKey(hop.HashIP(r.Backend), backend, uint16(api.DurationBucket(took)*int(oneIf(!failed))))
+		t.add(row{deltaKey{window: hop.Time(r.Time).Window(), kind: hop.ErredAt}, key}, hop.Count{Flows: 1})
 	}
 }

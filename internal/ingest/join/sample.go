@@ -23,11 +23,11 @@ type SampleQuery struct {
 	// Uncounted asks for the witnesses and undirected flows on the hops, in place of their flows.
 	Uncounted bool
 	// Logged, unless empty, asks for the Shares of the requests on these ways, and for no flows.
-	Logged []LoggedWay
+	Logged []LoggedPath
 }
 
-// A LoggedWay has the owners of a request's ends, as its line names them. Middlebox is hop.NoMiddlebox for a sidecar's, or if it had no backend.
-type LoggedWay struct {
+// A LoggedPath has the owners of a request's ends, as its line names them. Middlebox is hop.NoMiddlebox for a sidecar's, or if it had no backend.
+type LoggedPath struct {
 	_               struct{} `cbor:",toarray"`
 	Client, Backend hop.ServiceID
 	Middlebox       hop.Party
@@ -135,7 +135,7 @@ func (j *Joiner) shareRequests(found *Samples, b *wire.Batch, p Period, q *Sampl
 		found.Searched += int64(len(joined))
 		for i := range joined {
 			r, line, s := &joined[i], &lines[i], j.decoder.scope
-			way := LoggedWay{Client: r.hop.Caller().Service(), Backend: r.hop.Callee().Service(), Middlebox: r.via}
+			way := LoggedPath{Client: r.hop.Caller().Service(), Backend: r.hop.Callee().Service(), Middlebox: r.via}
 			if r.flags&noBackend != 0 {
 				way.Middlebox, line.Backend, line.BackendPort = hop.NoMiddlebox, line.Dst, line.DstPort
 			}

@@ -6,6 +6,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // An addressID is an IP's place in one table.
@@ -47,6 +48,8 @@ type table struct {
 	ordinals []uint32
 	wide     []address.Address
 	used     census
+	// madeAt is the position whose IPs it was made for.
+	madeAt lease.Position
 }
 
 // A census counts narrow IPs, and wide ones.
@@ -72,6 +75,9 @@ func (t *table) len() int { return int(t.used[0] + t.used[1]) }
 
 func (t *table) isFull() bool { return 5*(t.len()+1) > 4*int(t.span) }
 
+// isCrowded reports whether newcomers have taken half of their room.
+func (t *table) isCrowded() bool { return 10*t.len() > 7*int(t.span) }
+
 // isWorn reports whether newcomers have cost more time than making the table anew would. That takes
 // about as long for each IP as detoursPerIP do.
 func (t *table) isWorn() bool { return t.detours > detoursPerIP*len(t.slots) }
@@ -92,8 +98,10 @@ func (t *table) find(key slot, a *address.Address) (id addressID, found bool) {
 }
 
 // intern returns a's id. The table must not be full.
-func (t *table) intern(a *address.Address) addressID {
-	key := keyOf(a)
+func (t *table) intern(a *address.Address) addressID { return t.internKey(keyOf(a), a) }
+
+// internKey needs the address only for a wide key.
+func (t *table) internKey(key slot, a *address.Address) addressID {
 	id, found := t.find(key, a)
 	if !found {
 		t.slots[id], t.ordinals[id] = key|slow, *t.used.of(key)

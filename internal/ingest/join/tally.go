@@ -21,7 +21,7 @@ type Tally struct {
 	requestKeys [len(requestSums)][]hop.Key
 	sum         counter
 	cells       [hop.Measures][]cell
-	byPort      [hop.Relayed - hop.Failure + 1][hop.Measures][]cell
+	byPort      [hop.ErredAt - hop.Failure + 1][hop.Measures][]cell
 	sorter      sorter
 	rows        []hop.Row
 }
@@ -32,6 +32,7 @@ type deltaKey struct {
 	late   bool
 	kind   hop.Kind
 	via    hop.Party
+	grade  hop.Grade
 	shelf  hop.Shelf
 	// split says that the rows are flows which have been through splitPorts already.
 	split bool
@@ -39,6 +40,7 @@ type deltaKey struct {
 
 func (k deltaKey) compare(other deltaKey) int {
 	return cmp.Or(cmp.Compare(k.window, other.window), cmp.Compare(oneIf(k.late), oneIf(other.late)), cmp.Compare(k.kind, other.kind), cmp.Compare(k.via, other.via),
+		cmp.Compare(k.grade, other.grade),
 		cmp.Compare(k.shelf, other.shelf))
 }
 
@@ -180,7 +182,7 @@ func (t *Tally) Drain(layout hop.Layout) [][]hop.Delta {
 		t.gather(key)
 		for shard, rows := range t.partition(layout.At(key.window), key.kind) {
 			if len(rows) > 0 {
-				deltas[shard] = append(deltas[shard], hop.Delta{Window: key.window, Late: key.late, Kind: key.kind, Via: key.via, Shelf: key.shelf, Rows: rows})
+				deltas[shard] = append(deltas[shard], hop.Delta{Window: key.window, Late: key.late, Kind: key.kind, Via: key.via, Grade: key.grade, Shelf: key.shelf, Rows: rows})
 			}
 		}
 	}

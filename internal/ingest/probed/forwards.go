@@ -149,7 +149,7 @@ func (p *Probe) socket(socket netip.AddrPort, said wire.Forwarding, q *api.Forwa
 		forward := api.PortForward{Protocol: w.Protocol, Backend: w.Backend, First: hop.Time(w.First).UTC(), Last: hop.Time(w.Last).UTC(), Marked: w.Sightings != ""}
 		for c := range w.Calls() {
 			if marks[c.Mark] {
-				forward.Calls = append(forward.Calls, api.MarkedCall{Mark: c.Mark, Time: hop.Time(c.Time).UTC()})
+				forward.Calls = append(forward.Calls, api.MarkedCall{Mark: c.Mark, Onward: c.Onward, Time: hop.Time(c.Time).UTC()})
 			}
 		}
 		s.Forwards = append(s.Forwards, forward)

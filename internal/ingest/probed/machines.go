@@ -14,16 +14,16 @@ type machineIndex struct {
 	// running ascends. It leaves out an address that several machines have, as that of Docker's bridge.
 	running []netRange
 	owners  map[netRange][]*Probe
-	stopped map[netRange]span
+	stopped map[netRange]interval
 }
 
 func newMachineIndex(probes []Probe) machineIndex {
-	index := machineIndex{owners: byOwnAddress(probes), stopped: map[netRange]span{}}
+	index := machineIndex{owners: byOwnAddress(probes), stopped: map[netRange]interval{}}
 	for at, owners := range index.owners {
 		switch {
 		case len(owners) != 1:
 		case owners[0].Stopped:
-			index.stopped[at] = span{owners[0].Since, max(owners[0].Since, owners[0].Reached)}
+			index.stopped[at] = interval{owners[0].Since, max(owners[0].Since, owners[0].Reached)}
 		case owners[0].speaks():
 			index.running = append(index.running, at)
 		}
@@ -54,7 +54,7 @@ func (index machineIndex) nested(q *wire.ProbedQuery) (machines []api.ProbedAddr
 		if listed[at] || isAsker(at) {
 			continue
 		}
-		listed[at], machines = true, append(machines, span{p.Since, hop.Forever}.of(at.prefix.Addr()))
+		listed[at], machines = true, append(machines, interval{p.Since, hop.Forever}.of(at.prefix.Addr()))
 		if !q.WantsNested || entered[p] {
 			continue
 		}

@@ -9,11 +9,11 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// A span is the time in which an address had a probe. It is zero if it never had one.
-type span struct{ since, until hop.Time }
+// An interval is the time in which an address had a probe. It is zero if it never had one.
+type interval struct{ since, until hop.Time }
 
 // or returns the span that ends last, and of two such the longer.
-func (s span) or(o span) span {
+func (s interval) or(o interval) interval {
 	if o.until > s.until || o.until == s.until && o.since < s.since {
 		return o
 	}
@@ -47,14 +47,14 @@ type ranges struct {
 type entry struct {
 	first, last key
 	// The span includes those of the entries around this one, of which outer is the narrowest, or -1.
-	span
+	interval
 	outer int
 }
 
-func (rs *ranges) add(p netip.Prefix, s span) {
+func (rs *ranges) add(p netip.Prefix, s interval) {
 	first, hostBits := keyOf(p.Addr()), p.Addr().BitLen()-p.Bits()
 	last := key{first.high | (1<<max(0, hostBits-64) - 1), first.low | (1<<hostBits - 1)}
-	rs.entries = append(rs.entries, entry{first: first, last: last, span: s})
+	rs.entries = append(rs.entries, entry{first: first, last: last, interval: s})
 }
 
 func (rs *ranges) sort() {
@@ -69,8 +69,8 @@ func (rs *ranges) sort() {
 	for _, e := range all {
 		if e.outer = rs.holder(len(rs.entries)-1, e.first); e.outer >= 0 {
 			outer := &rs.entries[e.outer]
-			if e.span = e.or(outer.span); outer.first == e.first && outer.last == e.last {
-				outer.span = e.span
+			if e.interval = e.or(outer.interval); outer.first == e.first && outer.last == e.last {
+				outer.interval = e.interval
 				continue
 			}
 		}
@@ -93,7 +93,7 @@ type finder struct {
 	next int
 }
 
-func (f *finder) find(k key) span {
+func (f *finder) find(k key) interval {
 	firsts, low := f.firsts, f.next
 	if low > 0 && k.less(firsts[low-1]) {
 		low = 0
@@ -109,7 +109,7 @@ func (f *finder) find(k key) span {
 	}
 	f.next = low
 	if i := f.holder(low-1, k); i >= 0 {
-		return f.entries[i].span
+		return f.entries[i].interval
 	}
-	return span{}
+	return interval{}
 }

@@ -76,7 +76,7 @@ func (t *Table) AnswerRegion(q RegionQuery) RegionAnswer {
 func (r RegionAnswer) AddTo(answer *api.ProbedAnswer, q RegionQuery) {
 	add := func(list []api.ProbedAddress, more []Exception) []api.ProbedAddress {
 		for _, e := range more {
-			next := span{e.Since, e.Until}.of(e.Address)
+			next := interval{e.Since, e.Until}.of(e.Address)
 			next.Routed = e.Routed
 			list = append(list, next)
 		}

@@ -23,7 +23,7 @@ func newSites(probes []Probe) sites {
 			if all[at.network] == nil {
 				all[at.network] = &ranges{}
 			}
-			all[at.network].add(at.prefix, span{probes[i].Since, hop.Forever})
+			all[at.network].add(at.prefix, interval{probes[i].Since, hop.Forever})
 		}
 	}
 	for _, rs := range all {
@@ -36,13 +36,13 @@ func newSites(probes []Probe) sites {
 func (t *Table) IsEmpty() bool { return len(t.probes) == 0 }
 
 // Watches reports whether an address is on a machine with a probe. A guest that has no route there is known only while it makes calls.
-func (t *Table) Watches(network string, a netip.Addr) bool { return t.siteOf(network, a) != span{} }
+func (t *Table) Watches(network string, a netip.Addr) bool { return t.siteOf(network, a) != interval{} }
 
-func (t *Table) siteOf(network string, a netip.Addr) span {
+func (t *Table) siteOf(network string, a netip.Addr) interval {
 	if rs := t.sites()[network]; rs != nil {
 		return (&finder{ranges: rs}).find(keyOf(a))
 	}
-	return span{}
+	return interval{}
 }
 
 // BeforeProbe returns the part of a lease in which the fleet had probes, and the machine that now has its address had none yet.

@@ -65,7 +65,7 @@ func newIndex(probes []Probe, steadyBy hop.Time) index {
 	shared, pagesLeft, youngPagesLeft := newNetwork(), maxPages, maxPages
 	networks := index{"": shared}
 	for _, p := range probes {
-		s, name := span{p.Since, hop.Forever}, p.Machine.Network()
+		s, name := interval{p.Since, hop.Forever}, p.Machine.Network()
 		if p.Stopped {
 			s.until = max(p.Since, p.Reached)
 		}
@@ -82,7 +82,7 @@ func newIndex(probes []Probe, steadyBy hop.Time) index {
 				in = own
 			}
 			if r.Until != 0 {
-				in.add(r.Prefix, span{s.since, min(s.until, max(s.since, hop.Time(r.Until)))})
+				in.add(r.Prefix, interval{s.since, min(s.until, max(s.since, hop.Time(r.Until)))})
 				continue
 			}
 			if !steady || !in.steady.add(r.Prefix, &pagesLeft) {
@@ -127,11 +127,11 @@ func (t *Table) AnswerOwn(q *wire.ProbedQuery, scope api.Scope) (answer api.Prob
 	}
 	s := newSearch(networks, scope, since)
 	s.elsewhere, rest.Since = t.Elsewhere, since
-	steady := span{t.steadyBy, hop.Forever}
+	steady := interval{t.steadyBy, hop.Forever}
 	guests, nested := t.owners().nested(q)
 	answer = api.ProbedAnswer{
-		Left:     s.exceptions(q.Left, &rest.Left, nil, func(found span) bool { return found.since > since || found.until != hop.Forever }),
-		Reported: s.exceptions(q.Reported, &rest.Reported, &steady, func(found span) bool { return found.until > max(since, 0) }),
+		Left:     s.exceptions(q.Left, &rest.Left, nil, func(found interval) bool { return found.since > since || found.until != hop.Forever }),
+		Reported: s.exceptions(q.Reported, &rest.Reported, &steady, func(found interval) bool { return found.until > max(since, 0) }),
 		Machines: slices.Concat(guests, t.owners().stoppedAmong(q.Called, scope)),
 		Nested:   nested,
 		Declared: t.declared(q),
@@ -141,10 +141,10 @@ func (t *Table) AnswerOwn(q *wire.ProbedQuery, scope api.Scope) (answer api.Prob
 
 // exceptions lists the first addresses whose spans match. Those in steady ranges are
 // listed with the given span, or else left out. Those of other regions go to foreign.
-func (s *search) exceptions(addresses wire.Addresses, foreign *[]netip.Addr, steady *span, match func(span) bool) []api.ProbedAddress {
+func (s *search) exceptions(addresses wire.Addresses, foreign *[]netip.Addr, steady *interval, match func(interval) bool) []api.ProbedAddress {
 	list := []api.ProbedAddress{}
-	judge := func(a netip.Addr, found span) (room bool) {
-		if found == (span{}) && s.place(a) == 0 && holds(s.elsewhere, a) {
+	judge := func(a netip.Addr, found interval) (room bool) {
+		if found == (interval{}) && s.place(a) == 0 && holds(s.elsewhere, a) {
 			*foreign = append(*foreign, a)
 		} else if match(found) {
 			list = append(list, found.of(a))
@@ -202,7 +202,7 @@ func (s *search) place(a netip.Addr) int {
 }
 
 // find leaves out the steady ranges.
-func (s *search) find(a netip.Addr) span { return s.finders[s.place(a)].find(keyOf(a)) }
+func (s *search) find(a netip.Addr) interval { return s.finders[s.place(a)].find(keyOf(a)) }
 
 // isMixed reports whether a /16 is partly in each network.
 func (s *search) isMixed(block uint16) bool {
@@ -211,9 +211,9 @@ func (s *search) isMixed(block uint16) bool {
 	})
 }
 
-func (s span) of(a netip.Addr) api.ProbedAddress {
+func (s interval) of(a netip.Addr) api.ProbedAddress {
 	e := api.ProbedAddress{Address: a}
-	if s != (span{}) {
+	if s != (interval{}) {
 		e.Since = s.since.UTC()
 		if s.until != hop.Forever {
 			e.Until = s.until.UTC()

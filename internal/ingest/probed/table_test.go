@@ -14,16 +14,16 @@ import (
 )
 
 // slowSpan looks at every range of every probe.
-func slowSpan(probes []Probe, network string, a netip.Addr) (s span) {
+func slowSpan(probes []Probe, network string, a netip.Addr) (s interval) {
 	for _, p := range probes {
 		for r := range p.Machine.Ranges() {
 			if !r.Prefix.Contains(a) || r.Local != (network != "") || r.Local && p.Machine.Network() != network {
 				continue
 			}
 			if p.Stopped {
-				s = s.or(span{p.Since, p.Reached})
+				s = s.or(interval{p.Since, p.Reached})
 			} else {
-				s = s.or(span{p.Since, hop.Forever})
+				s = s.or(interval{p.Since, hop.Forever})
 			}
 		}
 	}

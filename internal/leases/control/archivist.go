@@ -19,12 +19,12 @@ const (
 )
 
 // An archivist writes, merges, checks and repairs the lease archive's files, one at
-// a time. Its state belongs to the group's lane; the disk work has a lane of its own.
+// a time. Its state belongs to the group's executor; the disk work has an executor of its own.
 type archivist struct {
 	group Group
 	env   platform.Env
 	table *lease.Table
-	disk  platform.Lane
+	disk  platform.Executor
 
 	closed bool
 	// scrubs counts the files checked, of which those before unchecked are due at once.
@@ -37,7 +37,7 @@ type archivist struct {
 }
 
 func newArchivist(g Group, env platform.Env, table *lease.Table) *archivist {
-	a := &archivist{group: g, env: env, table: table, disk: env.NewLane("lease archive"), scrubbedAt: env.Uptime()}
+	a := &archivist{group: g, env: env, table: table, disk: env.NewExecutor("lease archive"), scrubbedAt: env.Uptime()}
 	a.rest()
 	return a
 }
@@ -52,7 +52,7 @@ func (a *archivist) close() {
 	a.disk.Close()
 }
 
-func (a *archivist) rest() { a.group.Lane().After(choreInterval, a.work) }
+func (a *archivist) rest() { a.group.Executor().After(choreInterval, a.work) }
 
 // work does a write, a repair, a scrub and a survey, each if one is due. It rests unless it wrote a file.
 func (a *archivist) work() {
@@ -89,7 +89,7 @@ func (a *archivist) runSurvey(done func()) {
 			found.Names = new([]byte)
 			*found.Names, err = readNames()
 		}
-		a.onLane(func() {
+		a.onExecutor(func() {
 			if err != nil {
 				a.env.Log().Warn("can't read the lease archive for its names and roles yet, so none is freed or ended", "error", err)
 			}
@@ -123,7 +123,7 @@ func (a *archivist) repair(choices []*lease.Chore, done func()) {
 		done()
 	}
 	a.group.Repair(file, func(err error) {
-		a.onLane(func() {
+		a.onExecutor(func() {
 			if err != nil {
 				a.env.Log().Warn("no replica gave a copy of a damaged lease archive file", "file", file, "error", err)
 				next(err)
@@ -146,7 +146,7 @@ func (a *archivist) run(chore *lease.Chore, done func(error)) {
 	a.disk.Do(func() {
 		err := chore.Run()
 		names, _ := a.env.FS().List(a.group.Dir()) // If it fails, the next chore tidies up.
-		a.onLane(func() {
+		a.onExecutor(func() {
 			if errors.Is(err, platform.ErrSync) && !errors.Is(err, platform.ErrNoSpace) {
 				a.env.Fail(err)
 				return
@@ -164,8 +164,8 @@ func (a *archivist) run(chore *lease.Chore, done func(error)) {
 	})
 }
 
-func (a *archivist) onLane(f func()) {
-	a.group.Lane().Do(func() {
+func (a *archivist) onExecutor(f func()) {
+	a.group.Executor().Do(func() {
 		if !a.closed {
 			f()
 		}

@@ -30,11 +30,21 @@ func (m *Machine) Cut(final hop.Time, parked hop.Caps) replica.Snapshot {
 	c.Watched, c.Unsurveyed = c.Watched.Within(0, final), min(c.Unsurveyed, final)
 	c.Logs, c.Active, c.Fleet, c.Mute = nil, nil, Report{WatchingFrom: hop.Forever}, nil
 	c.Slots, c.Moving, c.Moves, c.Round = nil, nil, 0, round{}
-	c.Orders = once.Book{}
+	c.Orders = once.Record{}
 	c.Announcements = nil                // Their probes may have ended. A source announces the others again as it lists.
 	c.Imports.Forget(final, hop.Forever) // The backup lacks some of their flows, so they are to be imported again.
 	write, files := c.snapshot()
 	return replica.Snapshot{Write: write, Files: files}
+}
+
+// takeOver comes before a cluster's first tick. One that replaces a lost cluster begins as if restored from an empty backup.
+func (c *core) takeOver(e *Expected, t *tick) {
+	if c.Replacing, c.Announced = e.Replacing, nil; e.Replacing {
+		c.Restored, t.AwaitListings = true, true
+	}
+	if c.Restored && !c.beforeScopes() {
+		c.Announced = e.LeaseSources
+	}
 }
 
 // resume starts a restored cluster. The time since its backup counts as an outage, and
@@ -42,12 +52,12 @@ func (m *Machine) Cut(final hop.Time, parked hop.Caps) replica.Snapshot {
 func (c *core) resume(t *tick) {
 	c.Restored = false
 	if t.AwaitListings {
-		c.awaitListings(t.Clock)
+		c.awaitResyncs(t.Clock)
 	}
 	c.Pass(t.Clock, true, c.outages())
 	if t.AwaitListings && !c.replaying() {
 		c.HeldUntil, c.PausedUntil, c.BeganAt = c.Uptime+newcomerWait, c.Uptime+c.Paused, c.CloseBefore
-		c.noteUnvouched()
+		c.noteUnverified()
 	}
 	c.note(Notice{Code: Restored, From: c.publishedFinal(), To: t.Clock})
 }
@@ -66,11 +76,11 @@ func (c *core) awaitsDeclared() bool {
 		})
 }
 
-// awaitListings makes every source stale that was at work when the backup was taken. The
+// awaitResyncs makes every source stale that was at work when the backup was taken. The
 // events that it sent afterwards are lost, so its progress counts again only once it has
 // said which of its leases still hold. Settling stays behind it meanwhile. A source that had
 // stopped is made stale if it comes back. An import has nothing to list.
-func (c *core) awaitListings(now hop.Time) {
+func (c *core) awaitResyncs(now hop.Time) {
 	c.RestoredAt, c.Listed = max(now, c.RestoredAt+1), nil
 	if c.RestoredPosition = 0; !c.firstClaims() {
 		c.RestoredPosition = c.Position
@@ -90,7 +100,7 @@ func (c *core) awaitListings(now hop.Time) {
 		}
 	}
 	if awaited := c.staleSources(); len(awaited) > 0 {
-		if c.Listed = c.table.NewListing(); c.beforeClaims() {
+		if c.Listed = c.table.NewResync(); c.beforeClaims() {
 			c.table.GuessStaleRoutes(c.Listed, awaited)
 		}
 	}

@@ -83,7 +83,7 @@ func (s *scenario) wantHolders(second int, want ...string) {
 	}
 }
 
-// list sends a source's whole listing in one request.
+// list sends a source's whole resync in one request.
 func (s *scenario) list(source string, events ...api.Event) {
 	s.Helper()
 	answer, _ := s.try(api.LeaseRequest{Source: source})
@@ -111,7 +111,7 @@ func TestSettlingWaitsForAListingWhichEndsWhatItLeavesOut(t *testing.T) {
 	s.run(400)
 	s.want(900, 800)
 
-	s = s.startFrom(bytes.NewBuffer(snapshotOf(t, s.core)), s.now) // Half of the listing outlasts a restart.
+	s = s.startFrom(bytes.NewBuffer(snapshotOf(t, s.core)), s.now) // Half of the resync outlasts a restart.
 	s.send(api.LeaseRequest{Source: "import", EventsOnly: true, Events: []api.Event{leased(100, 5, "printer")}})
 	s.list("a", leased(1500, 1, "new-job"), leased(1500, 4, "back"))
 	s.want(2400, 800)

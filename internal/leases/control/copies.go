@@ -17,7 +17,7 @@ type Copied struct {
 	// Cursor is in the peer's table, and Origin stands for the cluster and the ranges that it was read with.
 	Cursor lease.Cursor
 	Origin uint64
-	// From is where the last listing began. The peer may since have lost what it knew of earlier times.
+	// From is where the last resync began. The peer may since have lost what it knew of earlier times.
 	From hop.Time
 	// AsOf is when the copy last had all that the peer had, or 0.
 	AsOf hop.Time
@@ -30,7 +30,7 @@ type Copied struct {
 // A Copy is the state of the source that copies a peer's leases.
 type Copy struct {
 	Copied
-	// Epoch is 0 unless one is open. Revision is its greatest, and Unlisted says that its listing is not complete.
+	// Epoch is 0 unless one is open. Revision is its greatest, and Unlisted says that its resync is not complete.
 	Epoch, Revision uint64
 	Unlisted        bool
 	Progress        hop.Time

@@ -11,15 +11,15 @@ func TestSourceThatMustListAloneEndsOnlyItsOwnLeases(t *testing.T) {
 	for _, ended := range []bool{false, true} {
 		s, promised := newScenario(t), leased(100, 1, "cart")
 		promised.UntilReleased = true
-		door := leased(100, 4, "door")
-		door.Role = api.RoleGateway
+		endpoint := leased(100, 4, "door")
+		endpoint.Role = api.RoleGateway
 		s.change(api.Declare, "b")
 		s.send(api.LeaseRequest{Source: "a", CompleteBefore: at(900), Last: ended, Events: []api.Event{leased(100, 0, "db"), promised, leased(100, 2, "shared")}})
 		s.send(api.LeaseRequest{Source: "b", CompleteBefore: at(900), Events: []api.Event{
-			leased(100, 2, "shared"), leased(100, 3, "printer"), door, {Kind: api.Route, Time: at(100), Service: "door", Port: 1, Backend: "db"},
+			leased(100, 2, "shared"), leased(100, 3, "printer"), endpoint, {Kind: api.Route, Time: at(100), Service: "door", Port: 1, Backend: "db"},
 		}})
 
-		// A listing is begun, and the source is away again before it ends.
+		// A resync is begun, and the source is away again before it ends.
 		first, _ := s.try(api.LeaseRequest{Source: "a", Relist: true, CompleteBefore: at(950)})
 		s.send(api.LeaseRequest{Source: "a", Events: []api.Event{promised}})
 		s.send(api.LeaseRequest{Source: "a", Relist: true})

@@ -293,7 +293,7 @@ func (c *core) unvouchStray(s *leaseSource, r *leaseRequest, since lease.Extent)
 	if !c.beforeScopes() || !c.wasForOldCluster(r) || !s.Stopped() {
 		return
 	}
-	if events := (lease.Listing{}); c.table.NoteUnconfirmed(events, since, c.RestoredAt, c.RestoredAt) != hop.Forever {
+	if events := (lease.Resync{}); c.table.NoteUnconfirmed(events, since, c.RestoredAt, c.RestoredAt) != hop.Forever {
 		c.unvouchToo(s, c.table.Unconfirmable(events, s.Name, hop.Forever-1))
 	}
 }

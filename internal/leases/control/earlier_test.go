@@ -31,8 +31,8 @@ func TestWindowsThatClosedBeforeTheUpgradeKeepARouteSureBesideARemoval(t *testin
 	s.want(500, 500)
 	want := func(table *lease.Table, second int, partial bool, until int) {
 		t.Helper()
-		front, _ := table.Service("front")
-		routes, next := table.RoutesIn(front, 80, sec(second).Window())
+		virtualIP, _ := table.Service("front")
+		routes, next := table.RoutesIn(virtualIP, 80, sec(second).Window())
 		if len(routes) != 1 || routes[0].Partial != partial || until != 0 && next != sec(until).Window() {
 			t.Errorf("at %d s the routes are %+v, until %v", second, routes, next.Start().UTC())
 		}

@@ -13,7 +13,7 @@ func claimed(second int, n byte, workload string) api.Claim {
 	return api.Claim{Address: api.Range(host(n)), Workload: workload, Service: workload, Sure: api.Period{From: at(second)}, Since: at(second)}
 }
 
-// listClaims opens an epoch and ends its listing, in one request.
+// listClaims opens an epoch and ends its resync, in one request.
 func (s *scenario) listClaims(source string, progress int, claims ...api.Claim) api.LeaseResponse {
 	s.Helper()
 	answer, refusal := s.try(api.LeaseRequest{Source: source, Open: true, Run: fmt.Sprint(s.Position), Claims: claims, CompleteBefore: at(progress)})
@@ -70,15 +70,15 @@ func TestTheFirstEpochTakesOverFromASourcesEventsWithNoNotice(t *testing.T) {
 
 func TestARetiredSourceListsItsClaimsAndReadinessBack(t *testing.T) {
 	s := newScenario(t)
-	listing := api.LeaseRequest{
+	resync := api.LeaseRequest{
 		Source: "a", Open: true, Run: "1", CompleteBefore: at(900), Claims: []api.Claim{claimed(100, 0, "db")},
 		Events: []api.Event{{Kind: api.Unready, Time: at(500), Service: "db"}},
 	}
-	s.send(listing)
+	s.send(resync)
 	s.states("b", 950)
 	s.change(api.Retire, "a")
-	listing.Run = "2"
-	if answer, _ := s.try(listing); len(answer.TooLateClaims) != 1 || len(s.Notices) != 1 || s.Notices[0].From != sec(900) {
+	resync.Run = "2"
+	if answer, _ := s.try(resync); len(answer.TooLateClaims) != 1 || len(s.Notices) != 1 || s.Notices[0].From != sec(900) {
 		t.Errorf("the listing gets %+v, and the notices %+v", answer, s.Notices)
 	}
 	s.wantHolders(900, "")

@@ -23,6 +23,8 @@ const MaxExpectedLeaseSources = maxLeaseSources
 type Expected struct {
 	LeaseSources []string        `cbor:",omitempty"`
 	Probes       []ExpectedProbe `cbor:",omitempty"`
+	// Replacing says that the new cluster takes over the senders of a lost one.
+	Replacing bool `cbor:",omitempty"`
 	// Unread is why a node could not read the names. It stops if it would have to start a cluster without them.
 	Unread error `cbor:"-"`
 }

@@ -70,7 +70,7 @@ func (f ExpectedFailures) List(at hop.Time) []api.ExpectedFailure {
 }
 
 // EncodeExpectedFailureChange returns the entry for a checked order. DecodeSourceResult reads its result.
-func EncodeExpectedFailureChange(c api.ExpectedFailureChange, t *once.Ticket) []byte {
+func EncodeExpectedFailureChange(c api.ExpectedFailureChange, t *once.IdempotencyKey) []byte {
 	e := expectedFailure{Caller: c.Caller, Callee: c.Callee, Port: c.Port, Why: c.Why}
 	if !c.Until.IsZero() {
 		e.Until = max(hop.At(c.Until), 1)
@@ -78,7 +78,7 @@ func EncodeExpectedFailureChange(c api.ExpectedFailureChange, t *once.Ticket) []
 	return entry{ExpectedFailure: &expectedFailureChange{Failure: e, Remove: c.Action == api.RemoveExpected}, Ticket: t}.encode()
 }
 
-func (c *core) obeyExpectedFailure(change expectedFailureChange, t *once.Ticket) *result {
+func (c *core) obeyExpectedFailure(change expectedFailureChange, t *once.IdempotencyKey) *result {
 	e := change.Failure
 	calls := e.public().Calls()
 	return c.obey(t, calls, func() *api.Error {

@@ -10,14 +10,14 @@ import (
 // A fence keeps apart the events of requests that may be from before a restore or a restart, and so may have been
 // overtaken by their ends. A request is from after a restore if it repeats the new cluster's id or its restored_at.
 //
-// Invariant: such an event is no part of a listing, vouches for nothing, and outlives its source only with a rival.
+// Invariant: such an event is no part of a resync, vouches for nothing, and outlives its source only with a rival.
 type fence struct {
 	// Starts has the acquires and routes that were new in them, and that have not been restated.
-	Starts lease.Listing `cbor:",omitempty"`
-	// Unnamed has what came with no cluster's id during a listing.
-	Unnamed lease.Listing `cbor:",omitempty"`
-	// Overtaken has, by run, what the source's Successor overtook during a listing. Only that run can end the listing with it.
-	Overtaken map[string]lease.Listing `cbor:",omitempty"`
+	Starts lease.Resync `cbor:",omitempty"`
+	// Unnamed has what came with no cluster's id during a resync.
+	Unnamed lease.Resync `cbor:",omitempty"`
+	// Overtaken has, by run, what the source's Successor overtook during a resync. Only that run can end the resync with it.
+	Overtaken map[string]lease.Resync `cbor:",omitempty"`
 }
 
 func (f fence) clone() fence {
@@ -34,13 +34,13 @@ func (c *core) mayPredateRestore(s *leaseSource, r *leaseRequest) bool {
 }
 
 // mayBeDelayed is mayPredateRestore for the starts from before the restore. A request may be on its way for any time, so
-// that doubt never lapses for a source whose listing has stood in for the lost time.
+// that doubt never lapses for a source whose resync has stood in for the lost time.
 func (c *core) mayBeDelayed(s *leaseSource, r *leaseRequest) bool {
 	return c.mayPredateRestore(s, r) || s.Relisted && c.isUnnamed(s, r)
 }
 
 func (c *core) isUnnamed(s *leaseSource, r *leaseRequest) bool {
-	named := r.Named || r.Listed != 0 && r.Listed == c.listingDue(s)
+	named := r.Named || r.Listed != 0 && r.Listed == c.resyncDue(s)
 	return !named && !r.inEpoch() && !r.isImported() && !c.beforeScopes()
 }
 
@@ -54,20 +54,20 @@ func (c *core) noteFenced(s *leaseSource, r *leaseRequest, since lease.Extent) {
 		f.Starts = orEmpty(f.Starts)
 		c.table.NoteUnconfirmed(f.Starts, since, c.RestoredAt, 0)
 	case len(f.Starts) > 0 && !r.isImported():
-		restated := lease.Listing{}
+		restated := lease.Resync{}
 		c.table.List(restated, &r.Batch)
 		maps.DeleteFunc(f.Starts, func(fingerprint uint64, _ bool) bool { return restated[fingerprint] })
 	}
 }
 
-func orEmpty(l lease.Listing) lease.Listing {
+func orEmpty(l lease.Resync) lease.Resync {
 	if l == nil {
-		return lease.Listing{}
+		return lease.Resync{}
 	}
 	return l
 }
 
-// list adds what counts of a request to the listing, or keeps it apart.
+// list adds what counts of a request to the resync, or keeps it apart.
 func (c *core) list(s *leaseSource, r *leaseRequest, b *lease.Batch) {
 	overtaken := r.Run != "" && s.Successor.overtook(r) && !r.isImported() && !c.beforeScopes()
 	switch f := &s.Fence; {
@@ -77,15 +77,15 @@ func (c *core) list(s *leaseSource, r *leaseRequest, b *lease.Batch) {
 			c.table.List(f.Unnamed, b)
 		}
 		return
-	case overtaken && s.stale() && !c.endsListing(s, r):
+	case overtaken && s.stale() && !c.endsResync(s, r):
 		if f.Overtaken == nil {
-			f.Overtaken = map[string]lease.Listing{}
+			f.Overtaken = map[string]lease.Resync{}
 		}
 		f.Overtaken[r.Run] = orEmpty(f.Overtaken[r.Run])
 		c.table.List(f.Overtaken[r.Run], b)
 		return
 	case c.Listed != nil:
-		if c.table.List(c.Listed, b); c.endsListing(s, r) {
+		if c.table.List(c.Listed, b); c.endsResync(s, r) {
 			maps.Copy(c.Listed, f.Overtaken[r.Run])
 		}
 	}
@@ -93,13 +93,13 @@ func (c *core) list(s *leaseSource, r *leaseRequest, b *lease.Batch) {
 	c.keepForRenewal(s, r, b)
 }
 
-func (c *core) endsListing(s *leaseSource, r *leaseRequest) bool {
-	return s.stale() && !r.Relist && r.Listed == c.listingDue(s)
+func (c *core) endsResync(s *leaseSource, r *leaseRequest) bool {
+	return s.stale() && !r.Relist && r.Listed == c.resyncDue(s)
 }
 
-// checkFenced refuses to end a listing whose sender does not repeat the cluster's id, and may count on requests that were kept apart.
+// checkFenced refuses to end a resync whose sender does not repeat the cluster's id, and may count on requests that were kept apart.
 func (c *core) checkFenced(s *leaseSource, r *leaseRequest) *api.Error {
-	if r.Named || !c.endsListing(s, r) || !c.table.WouldEnd(c.Listed, s.Fence.Unnamed, s.Name, r.Arrived) {
+	if r.Named || !c.endsResync(s, r) || !c.table.WouldEnd(c.Listed, s.Fence.Unnamed, s.Name, r.Arrived) {
 		return nil
 	}
 	return api.Errorf(api.CodeInvalid, "this listing lacks events that source %q has sent without cluster_id since the restore, and those can't be told "+
@@ -107,7 +107,7 @@ func (c *core) checkFenced(s *leaseSource, r *leaseRequest) *api.Error {
 }
 
 // unvouchUnrestated is for a source that has stopped, and so can't be asked about some events.
-func (c *core) unvouchUnrestated(s *leaseSource, events lease.Listing) {
+func (c *core) unvouchUnrestated(s *leaseSource, events lease.Resync) {
 	if len(events) > 0 {
 		c.unvouchToo(s, c.table.Unconfirmable(c.table.StillUnconfirmed(events, s.Name), s.Name, c.fixedFor(s)))
 	}

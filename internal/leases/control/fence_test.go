@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 // A relister sends a scheduler's true history over a network that delivers old copies of its requests.
@@ -189,9 +191,9 @@ func restoredWith(t *testing.T, events ...api.Event) *scenario {
 func TestARequestWithNoClusterIDIsNoPartOfAListingAfterARestore(t *testing.T) {
 	unready := api.Event{Kind: api.Unready, Time: at(950), Service: "db"}
 	for _, delayed := range []api.Event{leased(100, 1, "cart"), leased(950, 1, "cart"), routed(950, 1, "cart"), unready} {
-		s := restoredWith(t, door(), leased(100, 1, "cart"))
+		s := restoredWith(t, endpoint(), leased(100, 1, "cart"))
 		answer, _ := s.tryAsIs(api.LeaseRequest{Source: "sched", Events: []api.Event{delayed}})
-		end := api.LeaseRequest{Source: "sched", Listed: answer.RestoredAt, CompleteBefore: at(2000), Events: []api.Event{door()}}
+		end := api.LeaseRequest{Source: "sched", Listed: answer.RestoredAt, CompleteBefore: at(2000), Events: []api.Event{endpoint()}}
 		if _, refusal := s.tryAsIs(end); refusal == nil || refusal.Code != api.CodeInvalid || !s.source("sched").stale() {
 			t.Errorf("after %+v, a listing with no cluster_id is answered with %v", delayed, refusal)
 		}
@@ -278,7 +280,7 @@ func TestReadinessThatARestartsListingLeavesOutIsUnknown(t *testing.T) {
 
 func TestARetiredSourcesOwnListingBringsBackItsPlainEvents(t *testing.T) {
 	early := leased(100, 3, "early")
-	held := []api.Event{door(), leased(100, 1, "db"), leased(100, 2, "ousted"), early, doorRoute(1, "db"), doorRoute(2, "ousted")}
+	held := []api.Event{endpoint(), leased(100, 1, "db"), leased(100, 2, "ousted"), early, endpointRoute(1, "db"), endpointRoute(2, "ousted")}
 	for _, closes := range []bool{false, true} {
 		d := newDesk(t)
 		s := d.program()
@@ -304,7 +306,7 @@ func TestARetiredSourcesOwnListingBringsBackItsPlainEvents(t *testing.T) {
 }
 
 func TestRoutesAreRenewedOnlyOnceAPassedOverSourceHasReturnedAndLeasesAtOnce(t *testing.T) {
-	s, gate, routes := twoSources(t), door(), []api.Event{routed(1005, 1, "db"), routed(1005, 2, "ousted")}
+	s, gate, routes := twoSources(t), endpoint(), []api.Event{routed(1005, 1, "db"), routed(1005, 2, "ousted")}
 	gate.Time, gate.Address = at(1005), host(5)
 	s.send(api.LeaseRequest{Source: "north", Events: append(routes, gate), CompleteBefore: at(1005)})
 	s.keepUp(300, "west", "north")
@@ -324,14 +326,14 @@ func TestRoutesAreRenewedOnlyOnceAPassedOverSourceHasReturnedAndLeasesAtOnce(t *
 
 func TestARouteWithNoSourceIsUnknownThroughoutTheSilenceOfASourceThatThenRelists(t *testing.T) {
 	s := withSourcelessRoutes(t)
-	s.list("kube", door(), doorRoute(2, "stays"))
+	s.list("kube", endpoint(), endpointRoute(2, "stays"))
 	silent := s.now
 	s.keepUp(400, "west")
 	if !s.source("kube").PassedOver || s.FixedBefore <= sec(silent+100) {
 		t.Fatal("settling has waited")
 	}
 	s.send(api.LeaseRequest{Source: "kube", Relist: true})
-	s.list("kube", door(), doorRoute(2, "stays"))
+	s.list("kube", endpoint(), endpointRoute(2, "stays"))
 	s.wantBackends(silent+100, "stays")
 }
 
@@ -365,7 +367,7 @@ func TestAnAcquireThatIsDelayedUntilARestoreHasSettledNeverHolds(t *testing.T) {
 			if answer, _ := s.try(api.LeaseRequest{Source: "sched", CompleteBefore: at(2050)}); !answer.MustList {
 				t.Fatalf("the source is told %+v", answer)
 			}
-			s.list("sched", door())
+			s.list("sched", endpoint())
 		}
 		s.wantHolders(2045, "door", "")
 	}
@@ -374,9 +376,9 @@ func TestAnAcquireThatIsDelayedUntilARestoreHasSettledNeverHolds(t *testing.T) {
 func TestARouteThatIsSentAgainWithNoClusterIDIsToldThatItDoesNotCount(t *testing.T) {
 	s, route := newScenario(t), routed(100, 1, "cart")
 	s.states("sched", 900)
-	s.send(api.LeaseRequest{Source: "hand", Last: true, CompleteBefore: at(900), Events: []api.Event{door(), route}})
+	s.send(api.LeaseRequest{Source: "hand", Last: true, CompleteBefore: at(900), Events: []api.Event{endpoint(), route}})
 	s = s.restoreAt(800, 2000)
-	again := api.LeaseRequest{Source: "hand", Last: true, Events: []api.Event{door(), route}}
+	again := api.LeaseRequest{Source: "hand", Last: true, Events: []api.Event{endpoint(), route}}
 	if answer, refusal := s.tryAsIs(again); refusal != nil || !answer.SendAgain {
 		t.Errorf("with no cluster_id it is answered with %+v, %v", answer, refusal)
 	}
@@ -385,4 +387,57 @@ func TestARouteThatIsSentAgainWithNoClusterIDIsToldThatItDoesNotCount(t *testing
 		t.Errorf("with cluster_id it is answered with %+v, %v", answer, refusal)
 	}
 	s.wantBackends(1500, "cart")
+}
+
+// found gives a cluster its first tick.
+func (s *scenario) found(e Expected) *scenario {
+	first := tick{Clock: sec(s.now), Logs: 3, Founding: 3, AwaitListings: s.Restored}
+	s.commit(entry{Expected: &e, Tick: &tickEntry{Tick: first, Shards: shardCounts{Founding: 2}}}.encode())
+	return s.endPause()
+}
+
+// The scheduler has told a lost cluster that db holds, that cart came and went, and that ghost has gone. It repeats no cluster_id until it must list.
+func TestASourceThatOnlyALostClusterKnewListsAndLosesItsPast(t *testing.T) {
+	office := api.Event{Kind: api.Acquire, Time: at(1), Prefix: netip.MustParsePrefix("10.0.0.0/24"), Workload: "office", Service: "office"}
+	for name, c := range map[string]struct {
+		restored bool
+		said     Expected
+	}{
+		"restored, and announced":  {true, Expected{LeaseSources: []string{"sched"}}},
+		"restored, and replacing":  {true, Expected{Replacing: true}},
+		"replacing":                {false, Expected{Replacing: true}},
+		"replacing, and announced": {false, Expected{Replacing: true, LeaseSources: []string{"sched"}}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &scenario{TB: t, core: newCore(lease.NewTable(nil, "")), now: 2000}
+			s.board = newBoard(&s.state)
+			if s.grow(3); c.restored {
+				old := newScenario(t)
+				old.send(api.LeaseRequest{Source: "ranges", CompleteBefore: at(900), Events: []api.Event{office}})
+				s = old.startFrom(old.backUp(800), 2000)
+			}
+			s.found(c.said).list("ranges", office)
+			delayed := api.LeaseRequest{Source: "sched", Events: []api.Event{leased(1500, 2, "ghost")}, CompleteBefore: at(1990)}
+			if answer, _ := s.tryAsIs(delayed); answer.MustList {
+				s.list("sched", leased(1100, 0, "db"))
+			}
+			s.run(40)
+			s.states("sched", 2040)
+			s.states("ranges", 2040)
+			if s.run(2); s.FixedBefore != sec(2040) {
+				t.Errorf("the leases are fixed before %v", s.FixedBefore)
+			}
+			s.wantHolders(1600, "db", "", "")
+			s.wantHolders(2020, "db", "office", "office")
+		})
+	}
+}
+
+func TestANewSourceNeedNotListAtARestoredClusterThatWasNotToldOfIt(t *testing.T) {
+	s := newScenario(t)
+	s.states("other", 900)
+	s = s.restoreAt(800, 2000)
+	if answer, _ := s.tryAsIs(api.LeaseRequest{Source: "new", Events: []api.Event{leased(1500, 0, "db")}, CompleteBefore: at(2000)}); answer.MustList {
+		t.Errorf("the source is told %+v", answer)
+	}
 }

@@ -177,7 +177,7 @@ func TestAFullTableRefusesNewsAndHasRoomToEndItAll(t *testing.T) {
 			f.fillUp()
 			f.giveUp()
 			f.heartbeat()
-			if f.run(5); seed&3 == 3 { // A listing leaves them all out.
+			if f.run(5); seed&3 == 3 { // A resync leaves them all out.
 				f.open("b")
 				f.heartbeat()
 				f.wantRoom()

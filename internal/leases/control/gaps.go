@@ -79,7 +79,7 @@ func (c *core) doubtUnwatched(s *leaseSource, r *leaseRequest) {
 	}
 }
 
-// doubtUnsentTime follows the listing of a fresh run. Tenants may have come and gone since its predecessor's progress, however that stopped.
+// doubtUnsentTime follows the resync of a fresh run. Tenants may have come and gone since its predecessor's progress, however that stopped.
 // If it had ended or been retired, some of that time may be fixed, and can only be marked.
 func (c *core) doubtUnsentTime(s *leaseSource, r *leaseRequest) {
 	unsent, in := Span{From: max(s.reached(), c.fixedFor(s)), To: r.Arrived}, c.table.BoundsOf(s.Name)
@@ -149,15 +149,17 @@ const oustedRenewal = 30 * time.Second
 
 // noteOusted follows a request, and keeps a notice on the claims that a gap has left only possible, for as long as they last.
 func (c *core) noteOusted(now hop.Time) {
-	if c.OustedDue == 0 || now < c.OustedDue {
+	if c.OustedDue == 0 || now < c.OustedDue || c.table.IsPaused() {
 		return
 	}
+	c.OustedDue = 0 // A gap may open while this entry is paused.
 	ousted := c.table.Ousted()
-	c.OustedDue = 0
 	for _, source := range slices.Sorted(maps.Keys(ousted)) {
-		c.OustedDue = now.Add(oustedRenewal)
+		if ousted[source].To > now {
+			c.OustedDue = now.Add(oustedRenewal)
+		}
 		c.note(Notice{
-			Code: LeasesUnwatched, Source: source, From: ousted[source], To: now.Add(2 * oustedRenewal),
+			Code: LeasesUnwatched, Source: source, From: ousted[source].From, To: min(ousted[source].To, now.Add(2*oustedRenewal)),
 			Detail: "has not revised its claims that yield for_good since another source's gap",
 		})
 	}

@@ -63,16 +63,16 @@ func TestAGapTakesAllThatItsTenantsMayHaveHadAndNothingElse(t *testing.T) {
 	for seed := range uint64(200) {
 		rng := rand.New(rand.NewPCG(seed, 8))
 		c, s, linesFirst := generateCampus(rng), emptyCluster(t, 1000, "file", "sched"), rng.IntN(2) == 0
-		listing := func(run string, progress int) api.LeaseRequest {
+		resync := func(run string, progress int) api.LeaseRequest {
 			return api.LeaseRequest{Source: "sched", Open: true, Run: run, LeaseScope: c.scope, Claims: []api.Claim{c.db}, CompleteBefore: at(progress)}
 		}
 		file := func(run string) {
 			s.send(api.LeaseRequest{Source: "file", Open: true, Run: run, Claims: c.lines, CompleteBefore: at(1000), Forgotten: between([2]int{1, 1})})
 		}
-		if s.send(listing("first", 900)); linesFirst {
+		if s.send(resync("first", 900)); linesFirst {
 			file("first")
 		}
-		again, bounds, how := listing("second", 1000), c.scope.Prefixes, []string{"restart", "unwatched", "unreported", "restore"}[seed%4]
+		again, bounds, how := resync("second", 1000), c.scope.Prefixes, []string{"restart", "unwatched", "unreported", "restore"}[seed%4]
 		switch how {
 		case "restart":
 			again.Fresh = true

@@ -85,7 +85,7 @@ func TestATenantThatIsListedAnewDoesNotYieldToItself(t *testing.T) {
 	m.AddClaimFrom("east", api.Scope{}, claimed(610, 0, "cart"), time.Time{})
 	m.OpenEpoch("east")
 	m.AddClaimFrom("east", api.Scope{}, again, time.Time{})
-	m.EndListing("east", at(605), at(s.now), time.Time{})
+	m.EndResync("east", at(605), at(s.now), time.Time{})
 	if got := m.Claims("", host(0), at(s.now)); len(got) != 1 {
 		t.Errorf("a recomputation has %v", got)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 const (
@@ -28,17 +29,21 @@ type leader struct {
 	busyAt, tickedAt time.Duration
 	// overdueSince has the uptime from which each lease source has been due to be passed over.
 	overdueSince map[string]time.Duration
+	// resuming says that a turn or its rest is under way. turns has the positions of those that a flow log has yet to take in.
+	resuming bool
+	turns    []lease.Position
 }
 
 // run ticks until the spell ends.
 func (l *leader) run() {
 	if l.m.leader == l {
-		l.m.group.Lane().After(tickInterval, l.run)
+		l.m.group.Executor().After(tickInterval, l.run)
 		l.survey()
 		l.surveyNames()
 		l.passOver()
 		l.logUnprobed()
 		l.tick()
+		l.resume()
 	}
 }
 

@@ -64,18 +64,18 @@ func TestARangeKeepsItsTimeThroughListingsThatFollowNoRestore(t *testing.T) {
 func TestAnImportKeepsNoRouteThatAListingLeavesOut(t *testing.T) {
 	for _, imported := range []string{"before the backup", "before the listing", "after the listing"} {
 		t.Run(imported, func(t *testing.T) {
-			s, routes := newScenario(t), []api.Event{doorRoute(1, "former"), doorRoute(2, "listed"), doorRoute(3, "others")}
+			s, routes := newScenario(t), []api.Event{endpointRoute(1, "former"), endpointRoute(2, "listed"), endpointRoute(3, "others")}
 			s.change(api.Declare, "sched")
 			again := api.LeaseRequest{Source: "import", EventsOnly: true, Events: routes}
 			if imported == "before the backup" {
 				s.send(again)
 			}
-			s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{door(), routes[0], routes[1]}})
+			s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{endpoint(), routes[0], routes[1]}})
 			s = s.restoreAt(800, 2000)
 			if imported != "after the listing" {
 				s.send(again)
 			}
-			s.list("sched", door(), routes[1])
+			s.list("sched", endpoint(), routes[1])
 			s.send(again)
 			s.wantBackends(1500, "listed", "others")
 		})
@@ -85,7 +85,7 @@ func TestAnImportKeepsNoRouteThatAListingLeavesOut(t *testing.T) {
 // withSourcelessRoutes returns a cluster in which release 0.4.0 has stored a gateway of "kube" and three of its routes.
 func withSourcelessRoutes(t *testing.T) *scenario {
 	s := newScenario(t)
-	req := api.LeaseRequest{Source: "kube", CompleteBefore: at(900), Events: []api.Event{door(), doorRoute(1, "gone"), doorRoute(2, "stays"), doorRoute(3, "hand")}}
+	req := api.LeaseRequest{Source: "kube", CompleteBefore: at(900), Events: []api.Event{endpoint(), endpointRoute(1, "gone"), endpointRoute(2, "stays"), endpointRoute(3, "hand")}}
 	batch, err := s.table.PrepareRequest(&req)
 	if err != nil {
 		t.Fatal(err)
@@ -107,7 +107,7 @@ func TestARouteWithNoSourceIsUnknownOnceItsGatewaysSourceHasLostItsRecord(t *tes
 			if lost {
 				s.send(api.LeaseRequest{Source: "kube", Relist: true})
 			}
-			s.list("kube", door(), doorRoute(2, "stays"))
+			s.list("kube", endpoint(), endpointRoute(2, "stays"))
 		},
 		"claims": func(s *scenario, lost bool) {
 			s.send(api.LeaseRequest{Source: "kube", Open: true, Run: "a", Relist: lost, Claims: []api.Claim{gateway, stays}, CompleteBefore: at(950)})
@@ -124,7 +124,7 @@ func TestARouteWithNoSourceIsUnknownOnceItsGatewaysSourceHasLostItsRecord(t *tes
 			if got := s.view().Unvouched; len(got) != 1 || got[0].Service != "door" || got[0].To != hop.Forever {
 				t.Errorf("the spells are %+v", got)
 			}
-			s.sendOnly("deploy", doorRoute(3, "hand"))
+			s.sendOnly("deploy", endpointRoute(3, "hand"))
 			s.wantBackends(1500, "stays", "hand")
 		})
 	}
@@ -153,7 +153,7 @@ func TestTimeThatARestoreTakesFromRangesHasItsNotice(t *testing.T) {
 
 func TestARouteThatAClaimHadReplacedStaysReplacedAfterARestore(t *testing.T) {
 	s := newScenario(t)
-	s.sendOnly("import", door(), doorRoute(1, "legacy"))
+	s.sendOnly("import", endpoint(), endpointRoute(1, "legacy"))
 	route := api.Claim{Service: "door", Port: 1, Backend: "checkout", Sure: api.Period{From: at(500)}, Since: at(500)}
 	s.listClaims("static", 900, route)
 	s = s.restoreAt(800, 2000)
@@ -315,7 +315,7 @@ func TestTheAddressOfALeaseThatAListingLeavesOutGoesToNoRangeUntilThen(t *testin
 }
 
 func routed(second int, port uint16, backend string) api.Event {
-	e := doorRoute(port, backend)
+	e := endpointRoute(port, backend)
 	e.Time = at(second)
 	return e
 }
@@ -323,14 +323,14 @@ func routed(second int, port uint16, backend string) api.Event {
 func TestARouteFromAfterTheProgressVouchesForNoEarlierOne(t *testing.T) {
 	s := newScenario(t)
 	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{
-		door(), routed(100, 1, "replaced"), routed(980, 1, "next"), routed(100, 2, "removed"), routed(980, 2, ""),
+		endpoint(), routed(100, 1, "replaced"), routed(980, 1, "next"), routed(100, 2, "removed"), routed(980, 2, ""),
 		routed(100, 3, "end-lost"), routed(100, 4, "renewed"), routed(980, 4, "renewed"),
 	}})
 	for range 2 {
 		s.send(api.LeaseRequest{Source: "sched", Relist: true, Events: []api.Event{routed(980, 3, "listed")}})
 	}
 	s = s.startFrom(bytes.NewBuffer(snapshotOf(s, s.core)), s.now)
-	s.list("sched", door(), routed(980, 1, "next"))
+	s.list("sched", endpoint(), routed(980, 1, "next"))
 	s.wantBackends(950)
 	s.wantBackends(990, "next", "listed")
 }

@@ -17,7 +17,7 @@ import (
 
 // A Group is what a Machine uses of its *replica.Group.
 type Group interface {
-	Lane() platform.Lane
+	Executor() platform.Executor
 	Dir() string
 	Propose(data []byte, done func(result []byte, err error))
 	Repair(file string, done func(error))
@@ -45,7 +45,7 @@ type Config struct {
 	Shards         func() int
 	FoundingShards int
 	// Survey finds the times before a given one at which the shards have flows, in a cluster
-	// that an earlier release began. Done may be called on any lane.
+	// that an earlier release began. Done may be called on any executor.
 	Survey func(before hop.Time, done func(progress.Spans, error))
 	// FlowWeight is how many flows each counts as when slots are balanced, and 1 if it is 0.
 	// It lets a simulation's few flows move slots as a full load would.
@@ -77,7 +77,7 @@ type Machine struct {
 	leader *leader
 }
 
-// New returns an empty replica. Call it on the group's lane.
+// New returns an empty replica. Call it on the group's executor.
 func New(g Group, config Config) *Machine {
 	config.Settings, config.Backlog = config.Settings.WithDefaults(), cmp.Or(config.Backlog, DefaultBacklog)
 	config.Backlog.Held = config.Env.Memory().Scale(config.Backlog.Held)
@@ -143,6 +143,9 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 
 // Snapshot implements replica.Machine.
 func (m *Machine) Snapshot() replica.Snapshot {
+	if m.IsMidEntry() {
+		return replica.Snapshot{}
+	}
 	write, files := m.core.snapshot()
 	return replica.Snapshot{Write: write, Files: files}
 }
@@ -162,4 +165,5 @@ func (m *Machine) Restore(r io.Reader) error {
 func (m *Machine) Close() {
 	m.leader = nil
 	m.archivist.close()
+	m.core.table.Abandon()
 }

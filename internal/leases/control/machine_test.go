@@ -24,31 +24,31 @@ var (
 
 // A soloGroup commits at once, and repairs files from a copy of its disk.
 type soloGroup struct {
-	t       *testing.T
-	world   *sim.World
-	node    *sim.Node
-	env     platform.Env
-	lane    platform.Lane
-	machine *Machine
-	index   uint64
-	peer    *sim.Disk
+	t        *testing.T
+	world    *sim.World
+	node     *sim.Node
+	env      platform.Env
+	executor platform.Executor
+	machine  *Machine
+	index    uint64
+	peer     *sim.Disk
 }
 
 func newSoloGroup(t *testing.T) *soloGroup {
 	g := &soloGroup{t: t, world: sim.NewWorld(1)}
 	g.node = g.world.Node("a")
 	g.env, _ = g.node.Boot()
-	g.lane = g.env.NewLane("control")
+	g.executor = g.env.NewExecutor("control")
 	g.machine = New(g, Config{
 		Env: g.env, Settings: Settings{CloseDelay: time.Second},
 		Clock: func() (time.Time, bool) { return g.env.Now(), true }, Logs: func() int { return 1 }, Shards: func() int { return 1 }, FoundingShards: 1,
 	})
-	g.lane.Do(func() { g.machine.Lead(true) })
+	g.executor.Do(func() { g.machine.Lead(true) })
 	return g
 }
 
-func (g *soloGroup) Lane() platform.Lane { return g.lane }
-func (g *soloGroup) Dir() string         { return "control" }
+func (g *soloGroup) Executor() platform.Executor { return g.executor }
+func (g *soloGroup) Dir() string                 { return "control" }
 
 func (g *soloGroup) Propose(data []byte, done func([]byte, error)) { done(g.commit(data), nil) }
 
@@ -156,7 +156,7 @@ func TestDamagedArchiveIsRepairedAfterARestoreWithoutBeingAskedFor(t *testing.T)
 
 func TestEntryOfALaterReleaseStopsTheNode(t *testing.T) {
 	g := newSoloGroup(t)
-	g.lane.Do(func() { g.commit([]byte{2, 0xa0}) })
+	g.executor.Do(func() { g.commit([]byte{2, 0xa0}) })
 	g.world.Run(time.Second)
 	if err := g.node.Failure(); err == nil || !strings.Contains(err.Error(), "version 2") {
 		t.Errorf("got %v", err)

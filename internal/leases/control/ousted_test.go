@@ -37,6 +37,22 @@ func TestAClaimThatALostTenantMayHaveEndedIsOnlyPossibleUntilItIsRevised(t *test
 	}
 }
 
+func TestAClaimThatALostTenantMayHaveEndedIsOnlyPossibleUpToItsOwnEnd(t *testing.T) {
+	s, spare := newScenario(t), claimed(50, 0, "spare")
+	spare.Yields, spare.Sure.Until = api.YieldForGood, at(980)
+	line := claimed(40, 0, "line")
+	line.Yields = api.YieldMeanwhile
+	s.listClaims("b", 900)
+	s.listClaims("a", 990, spare, line)
+	s.send(api.LeaseRequest{Source: "b", Open: true, Run: "next", CompleteBefore: at(990), Unreported: []api.Unreported{{Period: between([2]int{950, 960})}}})
+	s.wantHolders(945, "spare")
+	s.wantHolders(979, "")
+	s.wantHolders(980, "line")
+	if got := s.view().NoticesIn(sec(970), sec(980)); len(got) != 1 || got[0].Code != LeasesUnwatched {
+		t.Errorf("the notices are %v", got)
+	}
+}
+
 func TestAClaimThatAGapHasLeftOnlyPossibleHasANoticeUntilItIsRevised(t *testing.T) {
 	s, spare := newScenario(t), claimed(50, 0, "spare")
 	spare.Yields = api.YieldForGood

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"fmt"
 	"strings"
 	"time"
@@ -18,8 +17,8 @@ import (
 //  2. A log takes a flow as late only if its window is published as settled, as well as closed. A window is final once
 //     every log says that of it, in a step that all shards have.
 
-// defaultParkBudget holds an eighth of the Kestrel load's flows for 50 minutes.
-const defaultParkBudget = 20e9
+// Unless it is set, the budget is parkShare of the room that the disks have for flows. The rest is for those that have yet to settle, and for history.
+const parkShare = 0.75
 
 // An Overflow says what happens once the park budget is used up.
 type Overflow int64
@@ -73,10 +72,19 @@ func (v *View) PublishedFinal() hop.Time {
 }
 
 // ParkBytes returns the most that one copy of all parked flows may take.
-func (s Settings) ParkBytes() int64 { return cmp.Or(s.ParkBudget, defaultParkBudget) }
+func (v *View) ParkBytes() int64 {
+	switch f := &v.Fleet; {
+	case v.Settings.ParkBudget > 0:
+		return v.Settings.ParkBudget
+	case f.ParkRoom == 0:
+		return noBudget
+	default:
+		return max(1, int64(parkShare*float64(f.Parked.Bytes+f.ParkRoom)))
+	}
+}
 
 // ParkBudgetUsed reports whether the parked flows take that much.
-func (v *View) ParkBudgetUsed() bool { return v.Fleet.Parked.Bytes >= v.Settings.ParkBytes() }
+func (v *View) ParkBudgetUsed() bool { return v.Fleet.Parked.Bytes >= v.ParkBytes() }
 
 // ParkBudgetLasts returns how long the rest of the budget will do, at the rate since the first flow
 // that is parked. It is false unless flows are being parked.
@@ -86,7 +94,7 @@ func (v *View) ParkBudgetLasts() (time.Duration, bool) {
 	if used == 0 || v.Doubts == nil || settled >= v.SettledBefore {
 		return 0, false
 	}
-	lasts := float64(v.SettledBefore-settled) * float64(max(0, v.Settings.ParkBytes()-used)) / float64(used)
+	lasts := float64(v.SettledBefore-settled) * float64(max(0, v.ParkBytes()-used)) / float64(used)
 	return time.Duration(min(lasts, float64(longestSetting))), true
 }
 
@@ -96,10 +104,10 @@ func (v *View) ExplainParkBudget() string {
 	for _, source := range v.Doubts.Sources() {
 		names = append(names, source.Name)
 	}
-	used := fmt.Sprintf("parked flows have used up the %s of %s", humanize.Bytes(uint64(v.Settings.ParkBytes())), ParkBudgetSetting)
+	used := fmt.Sprintf("parked flows have used up the %s of %s", humanize.Bytes(uint64(v.ParkBytes())), ParkBudgetSetting)
 	if len(names) == 0 {
 		return used + "; their lease sources are back, and they are being counted again"
 	}
-	return fmt.Sprintf("%s, while lease source %s is passed over; bring it back or retire it, or else raise %s or set %s to unattribute",
+	return fmt.Sprintf("%s, while lease source %s is passed over; bring it back or retire it, or else grow the disks, raise %s or set %s to unattribute",
 		used, strings.Join(names[:min(len(names), namedBehind)], ", "), ParkBudgetSetting, ParkOverflowSetting)
 }

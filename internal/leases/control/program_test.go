@@ -147,9 +147,9 @@ func TestAListHasNothingOfACallThatFailed(t *testing.T) {
 }
 
 func TestAListBringsBackWhatBeganAfterTheProgressAtARetirement(t *testing.T) {
-	d, route := newDesk(t), doorRoute(1, "db")
+	d, route := newDesk(t), endpointRoute(1, "db")
 	route.Time = at(550)
-	held := []api.Event{door(), leased(500, 1, "db"), leased(550, 2, "cart"), route}
+	held := []api.Event{endpoint(), leased(500, 1, "db"), leased(550, 2, "cart"), route}
 	for i := range held {
 		held[i].UntilReleased = true
 	}
@@ -165,7 +165,7 @@ func TestAListBringsBackWhatBeganAfterTheProgressAtARetirement(t *testing.T) {
 	later.UntilReleased = true
 	d.report(s, []api.Event{later}, nil, 900)
 	d.want(900, unset)
-	d.report(d.program(), nil, append(held, later), 950) // A later listing repeats the renewals.
+	d.report(d.program(), nil, append(held, later), 950) // A later resync repeats the renewals.
 	for _, second := range []int{610, 960} {
 		d.wantHolders(second, "door", "db", "cart", "later")
 		d.wantBackends(second, "db")
@@ -236,7 +236,7 @@ func TestAProgramsAddressesHaveTheirTrueOwnersOrNone(t *testing.T) {
 }
 
 func TestAListBringsBackThePromisesThatRetiringAStaleSourceEnded(t *testing.T) {
-	d, held := newDesk(t), []api.Event{door(), leased(100, 1, "db"), leased(1020, 2, "cart"), doorRoute(1, "db")}
+	d, held := newDesk(t), []api.Event{endpoint(), leased(100, 1, "db"), leased(1020, 2, "cart"), endpointRoute(1, "db")}
 	for i := range held {
 		held[i].UntilReleased = true
 	}
@@ -255,7 +255,7 @@ func TestAListBringsBackThePromisesThatRetiringAStaleSourceEnded(t *testing.T) {
 func TestAListBringsBackThePlainEventsThatRetiringAStaleSourceEnded(t *testing.T) {
 	for _, cursor := range []int{950, 1900} {
 		d, early := newDesk(t), leased(100, 4, "early")
-		held := []api.Event{leased(100, 3, "ousted"), door(), leased(100, 1, "db"), leased(1020, 2, "cart"), doorRoute(1, "db"), doorRoute(2, "ousted")}
+		held := []api.Event{leased(100, 3, "ousted"), endpoint(), leased(100, 1, "db"), leased(1020, 2, "cart"), endpointRoute(1, "db"), endpointRoute(2, "ousted")}
 		s := d.program()
 		d.report(s, append(held, early), nil, 900)
 		theirs := []api.Event{leased(910, 3, "theirs"), routed(910, 2, "theirs")}
@@ -415,7 +415,7 @@ func TestAProgramThatResumesAnswersEachRetirementOnce(t *testing.T) {
 }
 
 func TestAListOnlyRepeatsWhatFirstCameAfterARetirement(t *testing.T) {
-	d, held := newDesk(t), []api.Event{door(), leased(580, 1, "db"), leased(550, 2, "late"), routed(550, 1, "late")}
+	d, held := newDesk(t), []api.Event{endpoint(), leased(580, 1, "db"), leased(550, 2, "late"), routed(550, 1, "late")}
 	for i := range held {
 		held[i].UntilReleased = true
 	}
@@ -466,7 +466,7 @@ func TestAProgramPromisesNoReplayByAnUnchangedTime(t *testing.T) {
 }
 
 func TestAfterARestartAListDecidesNothingFromAfterItsTime(t *testing.T) {
-	held := []api.Event{door(), leased(550, 1, "cart"), routed(550, 1, "cart")}
+	held := []api.Event{endpoint(), leased(550, 1, "cart"), routed(550, 1, "cart")}
 	for _, cursor := range []int{490, 510} {
 		d, s := restarted(t, append(held, leased(540, 2, "gone"), routed(560, 2, "gone"))...)
 		d.report(s, nil, held[:1], cursor)

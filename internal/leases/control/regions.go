@@ -209,6 +209,9 @@ func (c *core) ownLeasesBefore() hop.Time {
 	if c.Regions.Name == "" {
 		return 0
 	}
+	if c.long != nil && !c.Regions.Copies(c.long.source) {
+		return c.long.ownBefore
+	}
 	fixed := c.FixedBefore
 	for _, lag := range c.table.Doubts().Sources() {
 		if !c.Regions.Copies(lag.Name) {

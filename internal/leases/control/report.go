@@ -95,6 +95,10 @@ type Report struct {
 	Lagging Lagging
 	// MaxStreams is how many probes the leader's node has files for, or 0 if that is not known. In the sum it is the least.
 	MaxStreams int
+	// ParkRoom is by how much one copy of all ledgers could grow before the leader's disk held nothing else of the flow logs', or 0 if that is not known. In the sum it is the least.
+	ParkRoom int64
+	// Fast counts the Sources that are not Silent, and whose last request's clock was over FastClock ahead.
+	Fast int
 }
 
 // Given is how many sources that have not stopped are in a slot move.
@@ -104,6 +108,13 @@ type Given struct {
 	To      uint16
 	Sources int
 }
+
+// FastClock is how far ahead a sender's flows are dated once answers lack them for too long to be fresh.
+const FastClock = 5 * time.Second
+
+// AllClocksAreAhead reports whether every flow source at work has a fast clock. Either they or the nodes are wrong, and
+// the present's calls are dated after the present in both cases.
+func (r *Report) AllClocksAreAhead() bool { return r.Fast > 0 && r.Fast == r.Sources-r.Silent }
 
 // MaxGaps bounds Report.Gaps, which every tick repeats.
 const MaxGaps = 16
@@ -177,6 +188,7 @@ func sumOf(reports []*Report) Report {
 		sum.Caps, sum.Parked.Flows, sum.Parked.Bytes = sum.Caps.And(r.Caps), sum.Parked.Flows+r.Parked.Flows, sum.Parked.Bytes+r.Parked.Bytes
 		sum.Behind = append(sum.Behind, r.Behind...)
 		sum.DiskLasts = min(cmp.Or(sum.DiskLasts, r.DiskLasts), cmp.Or(r.DiskLasts, sum.DiskLasts))
+		sum.ParkRoom, sum.Fast = min(cmp.Or(sum.ParkRoom, r.ParkRoom), cmp.Or(r.ParkRoom, sum.ParkRoom)), sum.Fast+r.Fast
 		sum.MaxStreams = min(sum.MaxStreams, r.MaxStreams)
 		sum.WatchingFrom, sum.Newest = min(sum.WatchingFrom, r.WatchingFrom), max(sum.Newest, r.Newest)
 		sum.DiskShort, sum.Spared = sum.DiskShort || r.DiskShort, min(sum.Spared, r.Spared)

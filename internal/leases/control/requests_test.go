@@ -86,7 +86,7 @@ func (r *requester) leaseRequest() api.LeaseRequest {
 	case 1, 2:
 		req.Epoch, req.Revision = s.Epoch.Number, s.Epoch.Revision+uint64(r.IntN(2))
 	default:
-		req.Now, req.Listed = sometimes(r, 3, r.instant()), sometimes(r, 3, givenTime(r.listingDue(&s)))
+		req.Now, req.Listed = sometimes(r, 3, r.instant()), sometimes(r, 3, givenTime(r.resyncDue(&s)))
 		req.Relist, req.EventsOnly = r.IntN(8) == 0, r.IntN(6) == 0
 	}
 	for range r.IntN(4) {

@@ -13,7 +13,7 @@ func TestAnImportEndsNothingAfterARestore(t *testing.T) {
 	const name = "import-0123456789ab"
 	for _, finished := range []bool{true, false} {
 		s := newScenario(t)
-		s.send(api.LeaseRequest{Source: name, Run: "x", CompleteBefore: at(100), Last: finished, Events: []api.Event{door(), doorRoute(1, "checkout")}})
+		s.send(api.LeaseRequest{Source: name, Run: "x", CompleteBefore: at(100), Last: finished, Events: []api.Event{endpoint(), endpointRoute(1, "checkout")}})
 		s = s.restoreAsBefore(100)
 		answer, _ := s.try(api.LeaseRequest{Source: name, Run: "y", CompleteBefore: at(100)})
 		s.send(api.LeaseRequest{Source: name, Run: "y", Last: true, Listed: answer.RestoredAt})
@@ -102,7 +102,7 @@ func TestARetiredSourceStaysSoAfterARestoreUntilItStatesMore(t *testing.T) {
 	s.send(api.LeaseRequest{Source: "a", CompleteBefore: at(900), Events: events, Listed: answer.RestoredAt})
 	s.wantState(api.SourceRetired)
 
-	// That listing was not followed, so its end must not be taken for an empty one.
+	// That resync was not followed, so its end must not be taken for an empty one.
 	if answer, _ = s.try(api.LeaseRequest{Source: "a", CompleteBefore: at(2000), Listed: answer.RestoredAt}); !answer.MustList {
 		t.Error("it is not asked to list")
 	}

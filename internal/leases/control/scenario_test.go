@@ -43,6 +43,8 @@ type scenario struct {
 	memory int64
 	// log is every entry so far.
 	log [][]byte
+	// around, unless nil, calls what applies each entry.
+	around func(apply func())
 }
 
 // newScenario starts a cluster of three logs without sources, at second 1000.
@@ -65,13 +67,34 @@ func (s *scenario) grow(logs int) {
 	}
 }
 
-// commit applies an entry, and checks what holds after every one.
+// commit applies an entry, and gives it and any cut all the turns that they need.
 func (s *scenario) commit(data []byte) []byte {
 	s.Helper()
+	answer := s.begin(data)
+	for s.long != nil || s.table.IsCutting() {
+		s.begin(entry{Resume: true}.encode())
+	}
+	if at, pending := Pending(answer); pending {
+		return s.view().Result(at)
+	}
+	return answer
+}
+
+// begin applies an entry, and checks what holds after every one.
+func (s *scenario) begin(data []byte) []byte {
+	s.Helper()
 	old := s.state
-	answer, err := s.apply(s.Position+1, data)
-	if err != nil {
-		s.Fatal(err)
+	var answer []byte
+	apply := func() {
+		var err error
+		if answer, err = s.apply(s.Position+1, data); err != nil {
+			s.Fatal(err)
+		}
+	}
+	if s.around != nil {
+		s.around(apply)
+	} else {
+		apply()
 	}
 	s.log = append(s.log, data)
 	before, after := watermarks(&old), watermarks(&s.state)
@@ -87,9 +110,11 @@ func watermarks(s *state) [4]hop.Time {
 	return [4]hop.Time{s.FixedBefore, s.SettledBefore, s.CloseBefore, s.FinalBefore}
 }
 
-func (s *scenario) sendTick() {
+func (s *scenario) sendTick() { s.commit(s.nextTick()) }
+
+func (s *scenario) nextTick() []byte {
 	t := tick{Clock: sec(s.now), Logs: uint16(len(s.logs)), Founding: 3, AwaitListings: s.Restored}
-	s.commit(entry{Memory: s.memory, Tick: &tickEntry{Tick: t, Shards: shardCounts{Count: s.shards, Founding: 2}, Digest: s.board.digest(t.Clock)}}.encode())
+	return entry{Memory: s.memory, Tick: &tickEntry{Tick: t, Shards: shardCounts{Count: s.shards, Founding: 2}, Digest: s.board.digest(t.Clock)}}.encode()
 }
 
 // hear gives the leader a report of the last half second, and lets it tick.

@@ -48,6 +48,8 @@ type Settings struct {
 	DeletedBefore, SummedBefore hop.Time `cbor:",omitempty"`
 	// HeldFrom keeps single windows beyond FineRetention, until their outages have been judged.
 	HeldFrom hop.Cap `cbor:",omitempty"`
+	// SlowAfter has the services that have such a setting.
+	SlowAfter *SlowBars `cbor:",omitempty"`
 }
 
 // WithDefaults returns s with the default in place of each zero duration.
@@ -65,11 +67,12 @@ func (s Settings) WithDefaults() Settings {
 		Retention:       cmp.Or(s.Retention, 30*24*time.Hour),
 		FineRetention:   cmp.Or(s.FineRetention, 24*time.Hour),
 		HistoryBudget:   s.HistoryBudget,
-		ParkBudget:      s.ParkBytes(),
+		ParkBudget:      cmp.Or(s.ParkBudget, byTheDisks),
 		ParkOverflow:    cmp.Or(s.ParkOverflow, Refuse),
 		DeletedBefore:   s.DeletedBefore,
 		SummedBefore:    s.SummedBefore,
 		HeldFrom:        s.HeldFrom,
+		SlowAfter:       s.SlowAfter,
 	}
 }
 
@@ -123,6 +126,9 @@ func (c *core) changeSetting(change SettingChange) *api.Error {
 	value := setting.In(&c.Settings)
 	if *value != change.From && *value != change.To {
 		return api.Errorf(api.CodeConflict, "%s has just been changed to %s", change.Name, setting.Format(*value))
+	}
+	if setting.service != "" {
+		return c.Settings.setSlowAfter(setting.service, hop.Bar(change.To-1))
 	}
 	c.Settings.DeletedBefore = c.Settings.ExpiredBefore(c.publishedFinal())
 	c.Settings.SummedBefore = c.Settings.CoarseBefore(c.publishedFinal())

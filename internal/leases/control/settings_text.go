@@ -31,6 +31,7 @@ const (
 	// longestSetting keeps the sum of a time and a few settings within a hop.Time.
 	longestSetting = 20 * 365 * day
 	noBudget       = math.MaxInt64
+	byTheDisks     = -1
 )
 
 // A Setting is one of the Settings that an operator can change, as flags and the API name it.
@@ -41,6 +42,8 @@ type Setting struct {
 	IsSize bool
 	// Choices, unless nil, names its values instead, from 1.
 	Choices []string
+	// service is set if the setting is that one's own. In then returns a copy.
+	service string
 }
 
 // AllSettings lists the settings in the order that they are shown.
@@ -72,7 +75,7 @@ func AllSettings() []Setting {
 			In: func(s *Settings) *int64 { return &s.HistoryBudget }, IsSize: true,
 		},
 		{
-			Name: ParkBudgetSetting, Help: "the most that one copy of all parked flows may take on disk",
+			Name: ParkBudgetSetting, Help: "the most that one copy of all parked flows may take on disk, or auto to go by the disks",
 			In: func(s *Settings) *int64 { return &s.ParkBudget }, IsSize: true,
 		},
 		{
@@ -84,6 +87,12 @@ func AllSettings() []Setting {
 
 // FindSetting returns the setting of that name.
 func FindSetting(name string) (Setting, *api.Error) {
+	if service, own := strings.CutPrefix(name, SlowAfterPrefix); own {
+		if err := api.CheckName("the service", service); err != nil {
+			return Setting{}, api.Errorf(api.CodeInvalid, "%.200v", err)
+		}
+		return slowAfterSetting(service), nil
+	}
 	var names []string
 	for _, s := range AllSettings() {
 		if s.Name == name {
@@ -91,7 +100,7 @@ func FindSetting(name string) (Setting, *api.Error) {
 		}
 		names = append(names, s.Name)
 	}
-	return Setting{}, api.Errorf(api.CodeNotFound, "no setting is named %.60q; they are %s", name, strings.Join(names, ", "))
+	return Setting{}, api.Errorf(api.CodeNotFound, "no setting is named %.60q; they are %s, and %sSERVICE", name, strings.Join(names, ", "), SlowAfterPrefix)
 }
 
 // Parse reads a value of the setting, which is never 0.
@@ -110,6 +119,8 @@ func (s Setting) Parse(text string) (int64, error) {
 	}
 	if text == "none" {
 		return noBudget, nil
+	} else if text == "auto" && s.Name == ParkBudgetSetting {
+		return byTheDisks, nil
 	}
 	// The library would drop a comma, and read 1,5GB as 15GB.
 	bytes, err := humanize.ParseBytes(text)
@@ -127,6 +138,8 @@ func (s Setting) Format(value int64) string {
 		return s.Choices[max(0, value-1)]
 	case s.IsSize && (value == 0 || value == noBudget):
 		return "none"
+	case s.IsSize && value == byTheDisks:
+		return "auto"
 	case s.IsSize && value%1e9 == 0:
 		return fmt.Sprintf("%dGB", value/1e9)
 	case s.IsSize:

@@ -106,7 +106,7 @@ func (m *Machine) starves(req *api.LeaseRequest) bool {
 	switch {
 	case !holdsSettling(s):
 		return spent && (req.Last || req.EventsOnly || !further)
-	case s.MustList || req.Open: // Settling waits for its listing, however large.
+	case s.MustList || req.Open: // Settling waits for its resync, however large.
 		return false
 	case hop.At(s.Progress) >= v.FixedBefore.Add(starvingLead):
 		return true

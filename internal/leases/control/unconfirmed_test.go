@@ -19,9 +19,9 @@ func releaseOf(acquire api.Event, second int) api.Event {
 // relisted returns a restored cluster whose source has listed only a gateway, and has then sent some events.
 func relisted(t *testing.T, late ...api.Event) *scenario {
 	s := newScenario(t)
-	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{door()}})
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{endpoint()}})
 	s = s.restoreAt(800, 2000).endPause()
-	s.send(api.LeaseRequest{Source: "sched", Listed: s.RestoredAt.UTC(), CompleteBefore: at(1900), Events: []api.Event{door()}})
+	s.send(api.LeaseRequest{Source: "sched", Listed: s.RestoredAt.UTC(), CompleteBefore: at(1900), Events: []api.Event{endpoint()}})
 	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(2000), Events: late})
 	s = s.startFrom(bytes.NewBuffer(snapshotOf(s, s.core)), s.now)
 	s.run(40)
@@ -36,7 +36,7 @@ func TestWhatMayHaveEndedAtTheOldClusterCountsOnlyOnceItIsListed(t *testing.T) {
 		if answer, _ := s.try(api.LeaseRequest{Source: "sched", CompleteBefore: at(2010), Last: last}); !answer.MustList || !answer.Progress.Equal(at(1920)) {
 			t.Errorf("the source is told %+v", answer)
 		}
-		s.list("sched", door(), holds, route)
+		s.list("sched", endpoint(), holds, route)
 		s.wantHolders(1950, "door", "", "holds", "brief")
 		s.wantBackends(1950, "holds")
 		s.want(2040, 800)
@@ -45,7 +45,7 @@ func TestWhatMayHaveEndedAtTheOldClusterCountsOnlyOnceItIsListed(t *testing.T) {
 
 func TestNoSecondListingIsAskedForLeasesThatHaveEndedOrAreNew(t *testing.T) {
 	brief := leased(1930, 1, "brief")
-	s := relisted(t, door(), brief, releaseOf(brief, 1960), leased(2002, 2, "new"))
+	s := relisted(t, endpoint(), brief, releaseOf(brief, 1960), leased(2002, 2, "new"))
 	s.states("sched", 2040)
 	s.want(2040, 800)
 }
@@ -54,7 +54,7 @@ func TestARetiredSourceConfirmsWhenItComesBack(t *testing.T) {
 	s := relisted(t, leased(1920, 1, "overtaken"), leased(1920, 2, "holds"))
 	s.change(api.Retire, "sched")
 	s.states("sched", 2030)
-	s.list("sched", door(), leased(1920, 2, "holds"))
+	s.list("sched", endpoint(), leased(1920, 2, "holds"))
 	s.wantHolders(1950, "door", "", "holds")
 }
 
@@ -122,7 +122,7 @@ func TestNoOrderOfEventsAcrossARestoreGivesAnAddressAWrongOwner(t *testing.T) {
 }
 
 func TestTheSecondListingKeepsWhatItsSenderHasReplacedSinceTheRestore(t *testing.T) {
-	next := []api.Event{door(), leased(2030, 1, "next"), routed(2030, 1, "next")}
+	next := []api.Event{endpoint(), leased(2030, 1, "next"), routed(2030, 1, "next")}
 	s := relisted(t, append(next, leased(2005, 1, "first"), routed(2005, 1, "first"), leased(1920, 2, "overtaken"))...)
 	s.list("sched", next...)
 	s.wantHolders(2015, "door", "first", "")
@@ -131,7 +131,7 @@ func TestTheSecondListingKeepsWhatItsSenderHasReplacedSinceTheRestore(t *testing
 
 func TestWhatASourceThatHasStoppedCannotConfirmCountsOnlyOnceItIsSentAgain(t *testing.T) {
 	holds, brief, route := leased(1920, 2, "holds"), leased(1930, 3, "brief"), routed(1930, 1, "holds")
-	late := []api.Event{door(), leased(1920, 1, "overtaken"), holds, brief, releaseOf(brief, 2005), leased(2001, 4, "new"), route, routed(1930, 2, "overtaken")}
+	late := []api.Event{endpoint(), leased(1920, 1, "overtaken"), holds, brief, releaseOf(brief, 2005), leased(2001, 4, "new"), route, routed(1930, 2, "overtaken")}
 	for _, retired := range []bool{true, false} {
 		var s *scenario
 		if retired {
@@ -140,9 +140,9 @@ func TestWhatASourceThatHasStoppedCannotConfirmCountsOnlyOnceItIsSentAgain(t *te
 			s.change(api.Retire, "sched")
 		} else {
 			s = newScenario(t)
-			s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{door()}})
+			s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{endpoint()}})
 			s = s.restoreAt(800, 2000)
-			s.list("sched", door())
+			s.list("sched", endpoint())
 			for range 2 {
 				s.send(api.LeaseRequest{Source: "job", Run: "r", Relist: true, ClusterID: "old", Last: true, CompleteBefore: at(2010), Events: late})
 			}

@@ -46,16 +46,19 @@ func (c *core) tidy(spill bool, memory int64) {
 	c.Watched = c.Watched.Since(answered)
 	c.Imports.Forget(0, expired)
 
-	c.relieve(memory)
+	if c.table.IsCutting() {
+		c.continueCut()
+		return
+	}
+	if c.relieve(memory); c.table.IsCutting() {
+		return
+	}
 	oldest, horizon := c.oldestPosition(), c.horizon(spill)
 	if c.cutIsDue(horizon) {
 		c.Unprobed = c.Unprobed.since(answered)
 		c.cut(horizon, memory)
-		if c.Listed != nil && c.table.Doubts() != nil {
-			c.Listed = c.table.InMemory(c.Listed) // It would grow for as long as a stale source is passed over.
-		}
 	}
-	if c.Upgraded && c.Uptime >= c.Reclaimed.At+reclaimSpacing && oldest >= c.Reclaimed.Epoch && c.table.ReclaimIsDue(expired) {
+	if c.Upgraded && !c.table.IsCutting() && c.Uptime >= c.Reclaimed.At+reclaimSpacing && oldest >= c.Reclaimed.Epoch && c.table.ReclaimIsDue(expired) {
 		c.Reclaimed.At = c.Uptime
 		if c.table.Reclaim(expired) {
 			c.Reclaimed.Epoch = c.Position

@@ -18,6 +18,8 @@ import (
 // did not change with the view before it. Watermarks are whole windows, never
 // retreat, and are 0 until they start.
 type View struct {
+	results []lateResult
+
 	Position lease.Position
 	// Epoch is that of the services' names.
 	Epoch hop.Epoch
@@ -100,7 +102,7 @@ type View struct {
 	// Notices lacks the gaps that may yet be filled; see NoticesIn.
 	Notices   Notices
 	Alarms    []Alarm
-	Unvouched []Unvouched
+	Unvouched []Unverified
 	Catalogue Catalogue
 	// Regions is zero unless the cluster is one. Its own lease sources, passed over or not, are then complete before
 	// OwnLeasesBefore. That depends on no peer's watermarks, so regions that wait for it never wait in a circle.

@@ -46,14 +46,14 @@ func TestAnImportKeepsNothingThatAListingLeavesOut(t *testing.T) {
 
 func TestAnImportUnderAStaleSourcesNameKeepsOnlyWhatItAdds(t *testing.T) {
 	s := newScenario(t)
-	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{door(), doorRoute(1, "former")}})
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(900), Events: []api.Event{endpoint(), endpointRoute(1, "former")}})
 	s = s.restoreAt(800, 2000)
-	added := doorRoute(2, "added")
+	added := endpointRoute(2, "added")
 	added.Time = at(1000)
 	for range 2 {
-		s.sendOnly("sched", doorRoute(1, "former"), added, leased(1000, 1, "added"))
+		s.sendOnly("sched", endpointRoute(1, "former"), added, leased(1000, 1, "added"))
 	}
-	s.list("sched", door())
+	s.list("sched", endpoint())
 	s.wantHolders(1500, "door", "added")
 	s.wantBackends(1500, "added")
 }
@@ -90,8 +90,8 @@ func TestAWorkloadThatEverySourceLeavesOutEnds(t *testing.T) {
 }
 
 func TestAListingDecidesWhatAnImportHadPromisedEarlier(t *testing.T) {
-	cart, route := leased(0, 1, "cart"), doorRoute(1, "checkout")
-	said := []api.Event{door(), promise(cart, 200), promise(route, 200)}
+	cart, route := leased(0, 1, "cart"), endpointRoute(1, "checkout")
+	said := []api.Event{endpoint(), promise(cart, 200), promise(route, 200)}
 	restored := func() *scenario {
 		s := newScenario(t)
 		s.sendOnly("import", promise(cart, 100), promise(route, 100))
@@ -100,7 +100,7 @@ func TestAListingDecidesWhatAnImportHadPromisedEarlier(t *testing.T) {
 		return s.restoreAt(800, 2000)
 	}
 	s := restored()
-	s.list("sched", door())
+	s.list("sched", endpoint())
 	s.wantHolders(900, "door", "")
 	s.wantBackends(900)
 	s.sendOnly("sched", promise(route, 1500))

@@ -30,7 +30,7 @@ func (l *leader) survey() {
 	}
 	l.surveying = true
 	l.m.config.Survey(before, func(watched progress.Spans, err error) {
-		l.m.group.Lane().Do(func() {
+		l.m.group.Executor().Do(func() {
 			if err != nil {
 				l.surveying = false
 			} else {

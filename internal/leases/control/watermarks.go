@@ -51,11 +51,13 @@ func (c *core) advance() {
 	f := &c.Fleet
 	outage := c.Overdue || c.Paused > 0
 	// Settling goes on while flow logs refuse, since it is what frees their disks.
-	if !outage && !c.Crowding.Leases.holds(c.Uptime) {
-		c.inferProgress()
+	if c.long == nil {
+		if !outage && !c.Crowding.Leases.holds(c.Uptime) {
+			c.inferProgress()
+		}
+		c.renewRestated()
+		c.fix(min(c.leasesCompleteBefore(), c.Imports.HeldAt(), c.Clock).Floor())
 	}
-	c.renewRestated()
-	c.fix(min(c.leasesCompleteBefore(), c.Imports.HeldAt(), c.Clock).Floor())
 	wasSettled, wasFinal := c.published()
 	c.SettledBefore = max(c.SettledBefore, min(f.Settled, c.FixedBefore).Floor())
 	c.FinalBefore = max(c.FinalBefore, min(f.Closed, c.CloseBefore).Floor())

@@ -11,7 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
-// list sends claims as part of a listing by a source that has vouched for all fixed time.
+// list sends claims as part of a resync by a source that has vouched for all fixed time.
 func (s *scenario) list(claims ...api.Claim) Outcome {
 	s.Helper()
 	batch, err := s.PrepareRequest(&api.LeaseRequest{Source: s.source, Epoch: 1, Claims: claims})

@@ -55,8 +55,7 @@ type Verdict struct {
 // fixedBefore count only from then on, or from their source's own fixed time if they are in its scope. A refusal changes nothing.
 func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api.Error) {
 	var named namings
-	room, refusal := t.admit(&b, &named)
-	if refusal != nil {
+	if refusal := t.admit(&b, &named); refusal != nil {
 		return Outcome{}, refusal
 	}
 	alters, refusal := t.try(&b, fixedBefore)
@@ -65,14 +64,13 @@ func (t *Table) Apply(at Position, b Batch, fixedBefore hop.Time) (Outcome, *api
 	}
 	t.name(&named)
 	t.restate(&b, fixedBefore)
-	before := len(t.store.events)
+	before := t.Extent()
 	out, ports := Outcome{Oldest: hop.Forever, MissedFrom: hop.Forever}, map[port]hop.Time{}
 	var (
 		walk pass
 		said []statement
 	)
 	t.mu.Lock()
-	t.store = room
 	for i := range b.Events {
 		t.pause(i)
 		e := &b.Events[i]
@@ -114,10 +112,9 @@ func (t *Table) pause(step int) {
 	}
 }
 
-// admit returns the store with room for the batch, or why it is refused. It lists in named
+// admit returns why the batch is refused, or nil. It lists in named
 // the changes that the batch makes to the names.
-func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
-	events, lagging := 0, t.doubts.of(b.Source) != nil // Its repeat of a release may count from earlier.
+func (t *Table) admit(b *Batch, named *namings) *api.Error {
 	var copies []record
 	var walk pass
 	for i := range b.Events {
@@ -133,8 +130,8 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 			}
 			_, repeat = repeated(&r, copies)
 			mayBeOld = len(copies) > 0
-			if !repeat && t.needsArchive(&r, copies) && b.Cuts != t.cuts && (mayBeOld || e.Time >= t.expired) {
-				return store{}, errArchivedMeanwhile
+			if !repeat && t.needsArchive(&r, copies) && t.wasCutSince(b, r.addr) && (mayBeOld || e.Time >= t.expired) {
+				return errArchivedMeanwhile
 			}
 		case route:
 			c := t.routeCopy(b, e)
@@ -144,33 +141,30 @@ func (t *Table) admit(b *Batch, named *namings) (store, *api.Error) {
 		case unready, ready:
 		}
 		if repeat {
-			events += int(bit(lagging))
 			continue
 		}
 		if e.Time < t.expired && !mayBeOld {
-			return store{}, api.Errorf(api.CodeExpired, "events[%d]: time %s is older than all history, which starts at %s",
+			return api.Errorf(api.CodeExpired, "events[%d]: time %s is older than all history, which starts at %s",
 				i, e.Time.UTC().Format(time.RFC3339), t.expired.UTC().Format(time.RFC3339))
 		}
-		// Each of the archived copies may be recalled.
-		events += 1 + len(e.Copies)/minRecordBytes
 		if refusal := t.admitNames(b, e, named, "events", i); refusal != nil {
-			return store{}, refusal
+			return refusal
 		}
 	}
 	for i := range b.Claims {
 		c := &b.Claims[i]
-		if t.claimNeedsArchive(b, c) && b.Cuts != t.cuts {
-			return store{}, errArchivedMeanwhile
+		if t.claimNeedsArchive(b, c) && t.wasCutSince(b, t.addressOf(b, &c.Subject)) {
+			return errArchivedMeanwhile
 		}
-		events += 2
 		if refusal := t.admitNames(b, &c.Subject, named, "claims", i); refusal != nil {
-			return store{}, refusal
+			return refusal
 		}
 	}
-	room := t.store
-	room.reserve(events)
-	return room, nil
+	return nil
 }
+
+// wasCutSince reports whether some of an address's events may have moved to the archive since a batch was prepared.
+func (t *Table) wasCutSince(b *Batch, a address.Address) bool { return t.store.of(a).cutAt > b.Cuts }
 
 var errArchivedMeanwhile = api.Errorf(api.CodeOverloaded, "old leases were archived while this request was on its way; send it again")
 
@@ -216,7 +210,7 @@ func (t *Table) addLease(walk *pass, b *Batch, e *Event, at Position, from hop.T
 	if len(copies) == 0 {
 		t.noteHandover(&r, out)
 		t.noteOwner(&r)
-	} else if verdict, ok := walk.needlessEnd(&t.store, &r, copies, e.Lapsed); ok {
+	} else if verdict, ok := walk.needlessEnd(t.store.of(r.addr), &r, copies, e.Lapsed); ok {
 		r.flags, r.verdict = r.flags|harmless, verdict
 	} else if verdict, ok := t.inheritedVerdict(walk, &r, copies); ok && verdict < from && differs >= from {
 		r.flags, r.verdict = r.flags|harmless, verdict
@@ -242,7 +236,8 @@ func (t *Table) addLease(walk *pass, b *Batch, e *Event, at Position, from hop.T
 }
 
 func (t *Table) noteHandover(r *record, out *Outcome) {
-	if last := t.store.last(r.addr); last != 0 && !r.is(isRelease) && !bytes.Equal(t.store.record(last).workload, r.workload) {
+	s := t.store.of(r.addr)
+	if last := s.last(r.addr); last != 0 && !r.is(isRelease) && !bytes.Equal(s.record(last).workload, r.workload) {
 		out.Handovers++
 	}
 }
@@ -276,46 +271,51 @@ func (t *Table) inheritedVerdict(walk *pass, r *record, copies []record) (verdic
 	if r.from == r.time || all&(withdrawn|contested) != 0 || isPromised && all&(superseded|ended) != 0 {
 		return 0, false
 	}
-	if h := t.store.histories[r.addr]; !isPromised && h != nil && !h.promises {
+	if h := t.store.of(r.addr).histories[r.addr]; !isPromised && h != nil && !h.promises {
 		return verdict, true
 	}
-	if a := walk.acquiresAt(&t.store, r); max(a.firstPromise, a.firstOwn) < r.time || isPromised && a.latest > r.time {
+	if a := walk.acquiresAt(t.store.of(r.addr), r); max(a.firstPromise, a.firstOwn) < r.time || isPromised && a.latest > r.time {
 		return 0, false
 	}
 	return verdict, true
 }
 
-// derive brings the roles, the checkpoints and the conflicts up to date with the events from index
-// first on.
-func (t *Table) derive(first int) {
+// derive brings the roles, the checkpoints and the conflicts up to date with the events since an extent.
+func (t *Table) derive(since Extent) {
 	t.reviewRoles()
-	for ; first < len(t.store.events); first += derivedEvents {
-		t.deriveAddresses(first, min(first+derivedEvents, len(t.store.events)))
+	touched := map[address.Address]hop.Time{}
+	for _, run := range t.store.addedSince(since) {
+		for i, s := run.first, run.store; i < run.end; i++ {
+			e := &s.events[i]
+			if e.previous == 0 || s.depths[i] < longHistory && (!s.mayConflict() || s.hasOneSource(e) && t.conflicts[e.addr] == nil) {
+				continue
+			}
+			if from, ok := touched[e.addr]; !ok || e.from < from {
+				touched[e.addr] = e.from
+			}
+			if len(touched) == derivedAddresses {
+				t.deriveAddresses(touched)
+			}
+		}
 	}
+	t.deriveAddresses(touched)
 }
 
-// derivedEvents bounds the list of addresses that derive keeps, to about 4 MB.
-const derivedEvents = 1 << 16
+// derivedAddresses bounds the list that derive keeps, to about 4 MB.
+const derivedAddresses = 1 << 16
 
-func (t *Table) deriveAddresses(first, end int) {
-	touched := map[address.Address]hop.Time{}
-	for i := first; i < end; i++ {
-		e := &t.store.events[i]
-		if e.previous == 0 || t.store.depths[i] < longHistory && (!t.store.mayConflict() || t.store.hasOneSource(e) && t.conflicts[e.addr] == nil) {
-			continue
-		}
-		if from, ok := touched[e.addr]; !ok || e.from < from {
-			touched[e.addr] = e.from
-		}
-	}
+// deriveAddresses empties the list, which has the time from which each has changed.
+func (t *Table) deriveAddresses(touched map[address.Address]hop.Time) {
 	for a, from := range touched {
-		if _, started := t.store.histories[a]; started {
+		s := t.store.of(a)
+		if _, started := s.histories[a]; started {
 			t.mu.Lock()
-			t.store.mendHistory(a)
+			s.mendHistory(a)
 			t.mu.Unlock()
 		}
 		t.findConflicts(a, from)
 	}
+	clear(touched)
 }
 
 // addRoute adds a route event, unless it is a repeat, and returns its verdict. It notes in

@@ -149,7 +149,7 @@ func FuzzArchiveFile(f *testing.F) {
 	s := newScenario(f)
 	var file bytes.Buffer
 	sample := record{fact: fact{time: 1, from: 2, party: 4, source: 1, flags: harmless}, workload: []byte("cart-1"), details: packLabels(workloadLabels{"a", "b", "", ""})}
-	segment := newSegment(1, sec(9), sample.append(nil), nil)
+	segment := &segment{segmentInfo: segmentInfo{cutRange{1, 1}, sec(9), sample.append(nil), nil}}
 	s.must(encodeFile(&file, segment.cutRange, s.records(segment, nil)))
 	f.Add(file.Bytes())
 	f.Add(segment.Packed)

@@ -19,7 +19,7 @@ type WindowRoute struct {
 }
 
 // RoutesIn returns a service's routes of a window, by port, and the first later window
-// that may have others. Port 0 asks for all ports. A front's port may have several backends, and has the
+// that may have others. Port 0 asks for all ports. A virtual IP's port may have several backends, and has the
 // routes of the patterns that match it, but for other fleets'. A route to the service itself leads nowhere, and is left out.
 func (t *Table) RoutesIn(s hop.ServiceID, number uint16, w hop.Window) (routes []WindowRoute, until hop.Window) {
 	t.mu.RLock()

@@ -29,7 +29,7 @@ type Batch struct {
 	Horizon hop.Time `cbor:"6,keyasint,omitempty"`
 	// Scope is nil unless the request states one.
 	Scope []byte `cbor:"7,keyasint,omitempty"`
-	// VouchedBefore is set as the batch is applied, to the progress of a source that is listing.
+	// VouchedBefore is set as the batch is applied, to the progress of a source that is resync.
 	VouchedBefore hop.Time `cbor:"-"`
 	// Stated is set likewise.
 	Stated Statement `cbor:"-"`
@@ -121,7 +121,7 @@ func newEvent(e *api.Event, scope api.Scope) Event {
 	return out
 }
 
-var roles = map[api.Role]hop.Role{api.RoleProxy: hop.Proxy, api.RoleGateway: hop.Gateway, api.RoleFront: hop.Front}
+var roles = map[api.Role]hop.Role{api.RoleProxy: hop.Proxy, api.RoleGateway: hop.Gateway, api.RoleFront: hop.VirtualIP}
 
 func (e *Event) isLease() bool { return e.Kind == acquire || e.Kind == release }
 
@@ -148,7 +148,7 @@ func (b Batch) Check() error {
 func (e *Event) isSound() bool {
 	_, err := parseRecords(nil, e.Copies)
 	ip, addressed := netip.AddrFromSlice(e.Addr)
-	return err == nil && e.Kind <= ready && e.Role <= hop.Front && min(e.Time, e.End) >= 0 && e.Time != hop.Forever &&
+	return err == nil && e.Kind <= ready && e.Role <= hop.VirtualIP && min(e.Time, e.End) >= 0 && e.Time != hop.Forever &&
 		addressed == e.isLease() && int(e.HostBits) <= ip.Unmap().BitLen() &&
 		len(e.Workload) <= api.MaxNameBytes && len(e.Labels) <= maxLabelBytes
 }

@@ -158,15 +158,15 @@ func BenchmarkBusyAddresses(b *testing.B) {
 	}
 }
 
-func benchmarkBusy(b *testing.B, leases, lateTurns int) {
-	const addresses, turn = 100, second / 5
-	rng, due := rand.New(rand.NewPCG(1, 2)), make([][]api.Event, 2*leases+lateTurns+1)
+func benchmarkBusy(b *testing.B, leases, lateOwnerships int) {
+	const addresses, ownership = 100, second / 5
+	rng, due := rand.New(rand.NewPCG(1, 2)), make([][]api.Event, 2*leases+lateOwnerships+1)
 	for n := range 2 * leases {
 		for i, e := range tenants(addresses, n) {
-			e.Time, e.Service, e.UntilReleased = (hop.Time(n) * turn).UTC(), fmt.Sprint("service-", (i+n)%90), true
-			gone := api.Event{Kind: api.Release, Time: (hop.Time(n+1) * turn).UTC(), Address: e.Address, Workload: e.Workload}
+			e.Time, e.Service, e.UntilReleased = (hop.Time(n) * ownership).UTC(), fmt.Sprint("service-", (i+n)%90), true
+			gone := api.Event{Kind: api.Release, Time: (hop.Time(n+1) * ownership).UTC(), Address: e.Address, Workload: e.Workload}
 			for _, event := range []api.Event{e, gone} {
-				arrival := n + rng.IntN(lateTurns+1)
+				arrival := n + rng.IntN(lateOwnerships+1)
 				due[arrival] = append(due[arrival], event)
 			}
 		}

@@ -44,8 +44,8 @@ type terms struct {
 
 	// Late says that the sender was told that the revision came too late.
 	Late bool `cbor:"6,keyasint,omitempty"`
-	// Unvouched says that Sure ends because a restore may have lost a revision.
-	Unvouched bool `cbor:"7,keyasint,omitempty"`
+	// Unverified says that Sure ends because a restore may have lost a revision.
+	Unverified bool `cbor:"7,keyasint,omitempty"`
 	// Replaced is set in the archive, to the time from which a later revision counts.
 	Replaced hop.Time `cbor:"-"`
 }
@@ -180,7 +180,7 @@ const usualTermsBytes = 96
 
 // pack returns what a record's details begin with. See docs/formats/lease-table.md.
 func (c *terms) pack() []byte {
-	marks := uint64(c.Yields)<<2 | packed.Bit(c.Late)<<1 | packed.Bit(c.Unvouched)
+	marks := uint64(c.Yields)<<2 | packed.Bit(c.Late)<<1 | packed.Bit(c.Unverified)
 	return packed.Append(packed.AppendString(make([]byte, 0, usualTermsBytes), c.ID), marks, uint64(c.Since), uint64(c.Replaced),
 		uint64(c.Sure.From), uint64(c.Sure.Until), uint64(c.Possible.From), uint64(c.Possible.Until))
 }
@@ -189,7 +189,7 @@ func readTerms(in *packed.Reader) terms {
 	next := func() hop.Time { return hop.Time(in.Uint()) }
 	id, marks := in.Text(), in.Uint()
 	return terms{
-		ID: id, Yields: yield(marks >> 2), Late: marks&2 != 0, Unvouched: marks&1 != 0, Since: next(), Replaced: next(),
+		ID: id, Yields: yield(marks >> 2), Late: marks&2 != 0, Unverified: marks&1 != 0, Since: next(), Replaced: next(),
 		Sure: period{From: next(), Until: next()}, Possible: period{From: next(), Until: next()},
 	}
 }

@@ -51,7 +51,7 @@ func (t *claimTrial) randomClaim(now int) api.Claim {
 	return c
 }
 
-func (t *claimTrial) sendClaims(now int, listed Listing) {
+func (t *claimTrial) sendClaims(now int, listed Resync) {
 	source, fixed, claims := t.source, t.fixed.UTC(), []api.Claim(nil)
 	for range t.rng.IntN(3) {
 		claims = append(claims, t.randomClaim(now))
@@ -91,11 +91,11 @@ func (t *claimTrial) step(now int, sent *[]api.Event) {
 		t.Retire(t.at, source, hop.At(progress), t.fixed)
 		t.taken = append(t.taken, func(m *recompute.Map) { m.Retire(source, progress, fixed) })
 	case 1:
-		listed := Listing{}
+		listed := Resync{}
 		t.taken = append(t.taken, func(m *recompute.Map) { m.OpenEpoch(source) })
 		t.sendClaims(now, listed)
 		t.EndUnlisted(t.at, source, listed, hop.At(progress), sec(now), t.fixed)
-		t.taken = append(t.taken, func(m *recompute.Map) { m.EndListing(source, progress, sec(now).UTC(), fixed) })
+		t.taken = append(t.taken, func(m *recompute.Map) { m.EndResync(source, progress, sec(now).UTC(), fixed) })
 	case 2:
 		t.at++
 		t.Unvouch(t.at, slices.DeleteFunc([]string{"s1", "s2", "s3"}, func(s string) bool { return s == source }), t.fixed)
@@ -103,7 +103,7 @@ func (t *claimTrial) step(now int, sent *[]api.Event) {
 	case 3, 4, 5:
 		t.sendEvent(now, sent)
 	default:
-		t.sendClaims(now, Listing{})
+		t.sendClaims(now, Resync{})
 	}
 }
 

@@ -10,10 +10,10 @@ import (
 
 // This file applies the rule of api.Claim to one address.
 
-// A contender is the sure or the possible time of a revision, or a turn of the address's events.
+// A contender is the sure or the possible time of a revision, or an ownership of the address's events.
 type contender struct {
 	period
-	turn
+	ownership
 	sure, prevails bool
 	// since is 0 unless the contender is sure and dated. It is hidden while another's since is after hiddenAfter.
 	since, hiddenAfter hop.Time
@@ -21,18 +21,18 @@ type contender struct {
 	source             sourceID
 }
 
-func contendersOf(records []record, eventTurns []turn) (all []contender) {
+func contendersOf(records []record, eventOwnerships []ownership) (all []contender) {
 	events, revisions := revisionsOf(records)
-	for i, t := range eventTurns {
-		c := contender{period: period{From: t.at, Until: hop.Forever}, turn: t, sure: true, since: hop.Forever, hiddenAfter: hop.Forever}
-		if i+1 < len(eventTurns) {
-			c.Until = eventTurns[i+1].at
+	for i, t := range eventOwnerships {
+		c := contender{period: period{From: t.at, Until: hop.Forever}, ownership: t, sure: true, since: hop.Forever, hiddenAfter: hop.Forever}
+		if i+1 < len(eventOwnerships) {
+			c.Until = eventOwnerships[i+1].at
 		}
 		if t.owner >= 0 {
 			c.since, c.party, c.source = records[t.owner].time, records[t.owner].party, records[t.owner].source
 		}
-		if t.unvouched != 0 { // It is possible, so a claim that agrees with it is the owner.
-			c.owner, c.sure, c.since, c.party = unsure, false, 0, t.unvouched
+		if t.unverified != 0 { // It is possible, so a claim that agrees with it is the owner.
+			c.owner, c.sure, c.since, c.party = unsure, false, 0, t.unverified
 		}
 		if t.owner != nobody {
 			all = append(all, c)
@@ -41,7 +41,7 @@ func contendersOf(records []record, eventTurns []turn) (all []contender) {
 	displaced := newDisplacements(events, revisions)
 	for _, v := range revisions {
 		r := &records[v.record]
-		c := contender{turn: turn{owner: v.record}, hiddenAfter: hop.Forever, party: r.party, source: r.source}
+		c := contender{ownership: ownership{owner: v.record}, hiddenAfter: hop.Forever, party: r.party, source: r.source}
 		switch {
 		case r.is(superseded):
 			continue
@@ -83,18 +83,18 @@ func (t tally) with(c *contender) tally {
 
 func (t tally) plus(o tally) tally { return t.with(o.first).with(o.rival) }
 
-func (t tally) turn() turn {
+func (t tally) ownership() ownership {
 	switch {
 	case t.first == nil:
-		return turn{owner: nobody}
+		return ownership{owner: nobody}
 	case t.first.owner == twoClaims || t.first.prevails || t.first.sure && t.rival == nil:
-		return t.first.turn
+		return t.first.ownership
 	case t.rival == nil || !t.rival.sure:
-		return turn{owner: unsure}
+		return ownership{owner: unsure}
 	case t.first.source == t.rival.source:
-		return turn{owner: twoClaims}
+		return ownership{owner: twoClaims}
 	}
-	return turn{owner: twoClaims, rivals: [2]sourceID{t.first.source, t.rival.source}}
+	return ownership{owner: twoClaims, rivals: [2]sourceID{t.first.source, t.rival.source}}
 }
 
 // tallies is a binary tree over contenders, so that any number may overlap at a logarithmic cost. Its second
@@ -116,17 +116,17 @@ func (all tallies) from(i int) (sum tally) {
 	return sum
 }
 
-// turnsWithClaims returns the turns of an address that has claims, given those of its events alone.
-func turnsWithClaims(records []record, eventTurns []turn) (turns []turn) {
-	all := contendersOf(records, eventTurns)
+// ownershipsWithClaims returns the ownerships of an address that has claims, given those of its events alone.
+func ownershipsWithClaims(records []record, eventOwnerships []ownership) (ownerships []ownership) {
+	all := contendersOf(records, eventOwnerships)
 	slices.SortFunc(all, func(a, b contender) int { return cmp.Compare(a.hiddenAfter, b.hiddenAfter) })
 	edges := make([]edge, 0, 2*len(all))
 	for i := range all {
 		edges = appendEdges(edges, i, all[i].From, all[i].Until)
 	}
 	sortEdges(edges)
-	if len(eventTurns) > 0 && (len(edges) == 0 || eventTurns[0].at < edges[0].at) {
-		turns = append(turns, eventTurns[0])
+	if len(eventOwnerships) > 0 && (len(edges) == 0 || eventOwnerships[0].at < edges[0].at) {
+		ownerships = append(ownerships, eventOwnerships[0])
 	}
 	holding := make(tallies, 2*len(all))
 	for i, e := range edges {
@@ -142,9 +142,9 @@ func turnsWithClaims(records []record, eventTurns []turn) (turns []turn) {
 		if latest := sum.first; latest != nil {
 			sum = holding.from(sort.Search(len(all), func(i int) bool { return all[i].hiddenAfter >= latest.since }))
 		}
-		now := sum.turn()
+		now := sum.ownership()
 		now.at = e.at
-		turns = appendTurn(turns, 0, now)
+		ownerships = appendOwnership(ownerships, 0, now)
 	}
-	return turns
+	return ownerships
 }

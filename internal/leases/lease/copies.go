@@ -106,10 +106,10 @@ func (c *crowd) appendFor(dst []record, r *record) []record {
 }
 
 // appendCopies appends the copies of r's event. Of a crowd it leaves out those that make no difference to r.
-func (p *pass) appendCopies(dst []record, s *store, r *record) []record {
+func (p *pass) appendCopies(dst []record, s *partitions, r *record) []record {
 	c := p.crowdOf(r)
 	if c == nil {
-		all := s.appendCopies(dst, r)
+		all := s.of(r.addr).appendCopies(dst, r)
 		if len(all)-len(dst) <= usualEvents {
 			return all
 		}
@@ -129,10 +129,10 @@ func (p *pass) crowdOf(r *record) *crowd {
 }
 
 // add stores a record.
-func (p *pass) add(s *store, r *record, at Position) {
-	s.add(r, at)
+func (p *pass) add(to *partitions, r *record, at Position) {
+	s, i := to.add(r, at)
 	if c := p.crowdOf(r); c != nil {
-		c.add(s.record(ref(len(s.events))))
+		c.add(s.record(i))
 	}
 }
 

@@ -56,12 +56,13 @@ type taken struct {
 }
 
 // PageAfter returns up to limit of the wanted addresses whose tenures may have changed between a cursor and a position,
-// oldest first. Those of a listing, and those that have left memory meanwhile, may have changed from a time on.
+// oldest first. Those of a resync, and those that have left memory meanwhile, may have changed from a time on.
 //
 // A page costs its own records, and one look at each of those that wait in memory for later pages.
 func (t *Table) PageAfter(c Cursor, v Position, from hop.Time, limit int, wanted func(address.Address) bool) (Page, error) {
 	t.mu.RLock()
-	s, segments, cuts, taken := t.store, t.segments, t.cuts, t.taken
+	changed, segments, cuts, taken := t.store.since(c.Position), t.segments, t.cuts, t.taken
+	begun := cuts + uint64(bit(t.cutting.Packed > 0))
 	t.mu.RUnlock()
 	if v < c.Read || cuts < max(c.Cuts, c.Step.Cuts) {
 		return Page{}, ErrBehind
@@ -69,18 +70,18 @@ func (t *Table) PageAfter(c Cursor, v Position, from hop.Time, limit int, wanted
 	if c.Read == 0 {
 		c.Listing = v
 	}
-	r := pageReader{store: &s, cursor: c, position: v, from: from, wanted: wanted, found: newFirstAddresses(c.Step.After, limit)}
+	r := pageReader{runs: changed.runs(c.Position, v), cursor: c, position: v, from: from, wanted: wanted, found: newFirstAddresses(c.Step.After, limit)}
 	step, found := c.Step, r.found
 	if step.After == nil {
 		step = Step{Position: r.stepEnd(limit), Cuts: cuts}
 	}
 	page := Page{Next: c, Before: min(r.addEvents(step.Position), r.addBuried(step.Position))}
-	if cuts-c.Cuts > taken.Cuts || taken.Position > c.Position {
+	if begun-c.Cuts > taken.Cuts || taken.Position > c.Position {
 		unread := slices.DeleteFunc(slices.Clone(segments), func(s *segment) bool { return s.Last <= c.Cuts || c.Listing != 0 && s.Horizon <= from })
 		if err := t.addArchived(found, unread, from, wanted); err != nil {
 			return Page{}, err
 		}
-		if len(unread) > 0 && step.Cuts < cuts { // A cut has come since the step began.
+		if len(unread) > 0 && step.Cuts < begun { // A cut has come since the step began.
 			page.Before = 0
 		}
 	}
@@ -95,7 +96,7 @@ func (t *Table) PageAfter(c Cursor, v Position, from hop.Time, limit int, wanted
 
 // A pageReader finds a page's addresses in memory.
 type pageReader struct {
-	store    *store
+	runs     []changeRun
 	cursor   Cursor
 	position Position
 	from     hop.Time
@@ -103,7 +104,18 @@ type pageReader struct {
 	found    *firstAddresses
 }
 
-// isNews passes over what a listing has had, since that takes an address in full with its first record.
+// events yields those after the cursor, in the order of their positions.
+func (r *pageReader) events(yield func(*event) bool) {
+	for _, run := range r.runs {
+		for i := range run.events {
+			if !yield(&run.events[i]) {
+				return
+			}
+		}
+	}
+}
+
+// isNews passes over what a resync has had, since that takes an address in full with its first record.
 func (r *pageReader) isNews(e *event) bool {
 	return (e.at > r.cursor.Listing || e.previous == 0) && r.wanted(e.addr)
 }
@@ -118,9 +130,8 @@ func (r *pageReader) add(a address.Address, from hop.Time) {
 // stepEnd returns the last position whose events hold at most limit of news, but no less than one entry's.
 func (r *pageReader) stepEnd(limit int) Position {
 	var first Position
-	events := between(r.store.events, r.cursor.Position, r.position)
-	for i := range events {
-		if e := &events[i]; r.isNews(e) {
+	for e := range r.events {
+		if r.isNews(e) {
 			first = cmp.Or(first, e.at)
 			if limit--; limit < 0 {
 				return max(first, e.at-1)
@@ -132,9 +143,9 @@ func (r *pageReader) stepEnd(limit int) Position {
 
 // addEvents adds those up to a position, and returns the time before which the later ones change nothing.
 func (r *pageReader) addEvents(end Position) hop.Time {
-	events, before := between(r.store.events, r.cursor.Position, r.position), hop.Forever
-	for i := range events {
-		switch e := &events[i]; {
+	before := hop.Forever
+	for e := range r.events {
+		switch {
 		case e.at <= end && r.isNews(e):
 			r.add(e.addr, e.from)
 		case e.at <= end:
@@ -147,19 +158,20 @@ func (r *pageReader) addEvents(end Position) hop.Time {
 	return before
 }
 
-// addBuried is addEvents for the revisions that tombstones stand for. It looks at all of memory for each.
+// addBuried is addEvents for the revisions that tombstones stand for. It looks at all of a partition for each.
 func (r *pageReader) addBuried(end Position) hop.Time {
 	before := hop.Forever
-	for _, b := range r.store.tombstones {
-		if b.At <= max(r.cursor.Position, r.cursor.Listing) || b.At > r.position {
+	for _, run := range r.runs {
+		b := run.tombstone
+		if b == nil || b.At <= r.cursor.Listing {
 			continue
 		}
 		if b.At > end {
 			before = min(before, b.Fixed)
 			continue
 		}
-		for i := range r.store.events {
-			if e := &r.store.events[i]; b.covers(e) && r.wanted(e.addr) {
+		for i := range run.store.events {
+			if e := &run.store.events[i]; b.covers(e) && r.wanted(e.addr) {
 				r.add(e.addr, b.Fixed)
 			}
 		}
@@ -170,11 +182,11 @@ func (r *pageReader) addBuried(end Position) hop.Time {
 // AddressesAfter returns, in order, the first IPs and ranges that matter from a time on. A nil after asks for the very first.
 func (t *Table) AddressesAfter(after *address.Address, from hop.Time, limit int) (list []address.Address, more bool, err error) {
 	t.mu.RLock()
-	events, segments := t.store.events, t.segments
+	all, segments := t.store.freeze(), t.segments
 	t.mu.RUnlock()
 	found := newFirstAddresses(after, limit)
-	for i := range events {
-		found.add(events[i].addr, from)
+	for e := range all.events {
+		found.add(e.addr, from)
 	}
 	segments = slices.DeleteFunc(slices.Clone(segments), func(s *segment) bool { return s.Horizon <= from })
 	err = t.addArchived(found, segments, from, func(address.Address) bool { return true })

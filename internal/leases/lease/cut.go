@@ -46,31 +46,102 @@ type Leftovers struct {
 
 // ArchiveSome is Archive for a horizon that may have been cut before. It stops once it has packed limit bytes, most of which it compresses.
 func (t *Table) ArchiveSome(horizon hop.Time, oldest Position, limit int) Leftovers {
+	for t.BeginCut(horizon, limit); ; {
+		if left, done := t.Cut(oldest, nil); done {
+			return left
+		}
+	}
+}
+
+// cutting is the state of a cut between its steps, and zero if there is none.
+//
+// Invariant: until it ends, its records are the last segment, which is numbered after contents.cuts and is not written.
+type cutting struct {
+	// Next is the least address that it has yet to judge.
+	Next          address.Address
+	Horizon       hop.Time
+	Packed, Limit int
+	Left          Leftovers
+	// Stints are those of its turns so far. Only all together show whether a version was gone while another began.
+	Stints stints `cbor:",omitempty"`
+}
+
+// BeginCut prepares ArchiveSome in steps. No other cut may be under way.
+func (t *Table) BeginCut(horizon hop.Time, limit int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.cutting = cutting{Horizon: horizon, Limit: max(limit, 1)}
+}
+
+// IsCutting reports whether a cut is under way. It is for the writer.
+func (t *Table) IsCutting() bool { return t.cutting.Limit > 0 }
+
+// Cut takes the cut through a few more partitions, and reports whether it has ended. While there are doubts it strikes
+// what leaves memory from listed, which would otherwise grow for as long as a stale source is passed over.
+func (t *Table) Cut(oldest Position, listed Resync) (_ Leftovers, done bool) {
 	next := t.contents
-	next.horizon = horizon
+	next.horizon, next.listedAfter = t.cutting.Horizon, max(next.listedAfter, oldest)
 	if next.archivedRoles = nil; t.doubts != nil {
 		next.archivedRoles = archivedRoles{}
 		maps.Copy(next.archivedRoles, t.archivedRoles)
 	}
-	c := cut{store: &t.store, names: &t.dictionary, roles: next.archivedRoles, horizon: horizon, until: hourAfter(horizon), oldest: oldest, plainBytes: limit / 32, fates: make([]fate, len(t.store.events))}
-	for _, newest := range c.candidates() {
-		if c.left.OverLimit = c.packedBytes >= limit; c.left.OverLimit {
-			break
+	c := cut{cutting: t.cutting, names: &t.dictionary, roles: next.archivedRoles, until: hourAfter(next.horizon), oldest: oldest}
+	if c.plainBytes = c.Limit / 32; c.Packed > 0 {
+		c.plainBytes = -1
+	}
+	if !t.BeforeScopes {
+		c.stints = stints{}
+	}
+	list, i := slices.Clone(t.store.list), t.store.indexOf(c.Next)
+	for work := 0; i < len(list) && work < t.PartitionEvents*rewriteWork && !c.Left.OverLimit; i++ {
+		had := c.Packed
+		if work += len(list[i].events)*lookWork + c.judgeAll(list[i], next.horizonOf); c.Packed > had {
+			work += len(list[i].events) * rewriteWork / 4
+			next.taken.Position = max(next.taken.Position, c.newestTaken())
+			if t.doubts != nil {
+				c.strike(listed)
+			}
+			list[i] = c.remainder(next.horizonOf)
+			list[i].cutAt = t.moves + 1
 		}
-		c.horizon = next.horizonOf(t.store.event(newest).addr)
-		c.judge(newest)
 	}
-	if c.squeeze(); c.packedBytes > 0 {
-		next.cuts, next.firstHorizon = next.cuts+1, cmp.Or(next.firstHorizon, horizon)
-		next.taken = taken{Cuts: next.taken.Cuts + 1, Position: max(next.taken.Position, c.newestTaken())}
-		next.store = c.remainder(next.horizonOf)
-		next.segments = append(slices.Clip(next.segments), newSegment(next.cuts, horizon, c.packed, c.squeezed))
+	c.Stints = c.Stints.beside(c.stints)
+	if c.squeeze(); c.Packed > t.cutting.Packed {
+		info := segmentInfo{cutRange{t.cuts + 1, t.cuts + 1}, next.horizon, c.packed, c.squeezed}
+		if last := len(t.segments) - 1; t.cutting.Packed > 0 {
+			info.Packed, info.Squeezed, next.segments = t.segments[last].Packed, slices.Concat(t.segments[last].Squeezed, c.squeezed), t.segments[:last]
+		} else {
+			next.taken.Cuts++
+		}
+		next.moves, next.firstHorizon, next.store = t.moves+1, cmp.Or(next.firstHorizon, next.horizon), newPartitions(list)
+		next.segments = append(slices.Clip(next.segments), &segment{segmentInfo: info})
 	}
-	next.forget(next.expired.Add(-forgetGrace), t.Replaying)
+	if done = i == len(list) || c.Left.OverLimit; done {
+		next.cuts, next.cutting = next.cuts+uint64(bit(c.Packed > 0)), cutting{}
+		next.stints = next.stints.with(c.Stints, next.expired)
+		next.forget(next.expired.Add(-forgetGrace), t.Replaying)
+	} else {
+		next.cutting = c.cutting
+		next.cutting.Next = list[i].first
+	}
 	t.mu.Lock()
 	t.replace(next)
 	t.mu.Unlock()
-	return c.left
+	return c.Left, done
+}
+
+// judgeAll decides the fates of a store's events, and returns the work that it took.
+func (c *cut) judgeAll(s *store, horizonOf func(address.Address) hop.Time) (work int) {
+	c.store, c.horizon, c.fates = s, c.Horizon, make([]fate, len(s.events))
+	for _, newest := range c.candidates() {
+		if c.Left.OverLimit = c.Packed >= c.Limit; c.Left.OverLimit {
+			break
+		}
+		c.horizon = horizonOf(s.event(newest).addr)
+		c.judge(newest)
+		work += (len(c.old) + len(c.young)) * rewriteWork
+	}
+	return work
 }
 
 // forget drops history that no time from before on needs. Segments go here only in the
@@ -92,21 +163,25 @@ type fate struct {
 	archived bool
 }
 
-// A cut divides a store's events between memory and the archive.
+// A cut divides events between memory and the archive, one store at a time.
 type cut struct {
+	cutting
 	store *store
 	names *dictionary
 	roles archivedRoles
+	// stints is nil for an entry of an earlier release.
+	stints stints
 	// horizon is that of the address that is being judged, and until the hour after the cut's own.
 	horizon hop.Time
 	until   hour
 	oldest  Position
 	fates   []fate
 	// The archived records are in order. packed has the first plainBytes, and the rest go through block to squeezed.
-	packed, block           []byte
-	squeezed                [][]byte
-	plainBytes, packedBytes int
-	left                    Leftovers
+	packed, block []byte
+	squeezed      []squeezed
+	// inBlock has the bounds of block.
+	inBlock    squeezed
+	plainBytes int
 	// old and young are scratch space for judge.
 	old, young []record
 }
@@ -120,7 +195,7 @@ func (c *cut) candidates() []ref {
 	}
 	var refs []ref
 	for i, followed := range c.store.followed() {
-		if !followed && (c.store.events[i].previous != 0 || c.mayHaveEnded(ref(i+1))) {
+		if !followed && c.store.events[i].addr.Compare(c.Next) >= 0 && (c.store.events[i].previous != 0 || c.mayHaveEnded(ref(i+1))) {
 			refs = append(refs, ref(i+1))
 		}
 	}
@@ -148,7 +223,7 @@ func (c *cut) judge(newest ref) {
 	for i := newest; i != 0; i = c.store.event(i).previous {
 		switch e := c.store.event(i); {
 		case e.from < c.horizon && e.at > c.oldest:
-			c.left.Unseen = true
+			c.Left.Unseen = true
 			return // A flow log may still ask how things stood without it.
 		case e.from < c.horizon && e.is(sighted) && new(c.store.record(i)).end() >= c.horizon:
 			return // What ends its other copies, present or future, must stay with it.
@@ -168,12 +243,13 @@ func (c *cut) judge(newest ref) {
 			return // A tombstone's revision leaves with the one that it follows.
 		}
 		if c.store.tombstoneOver(c.store.event(r.ref), c.oldest) == nil {
-			c.left.Unseen = true
+			c.Left.Unseen = true
 			return
 		}
 	}
 	slices.SortFunc(c.old, record.compare)
 	slices.SortFunc(c.young, record.compare)
+	c.stints.note(c.old, c.names, c.horizon)
 	tenures := appendTenures(make([]tenure, 0, usualEvents), c.old)
 	ending, overlaps := newEnding(c.old, c.horizon), newOverlaps(c.old, tenures)
 	events, revisions := revisionsOf(c.old)
@@ -222,18 +298,21 @@ func (c *cut) archive(r *record) {
 	c.roles.note(r)
 	to := &c.packed
 	if len(c.packed) > c.plainBytes {
-		to = &c.block
+		if to, c.inBlock.Last = &c.block, r.addr; len(c.block) == 0 {
+			c.inBlock.First = r.addr
+		}
 	}
 	before := len(*to)
 	*to = r.append(bulk.Grow(*to, maxRecordBytes))
-	if c.packedBytes += len(*to) - before; len(c.block) >= blockBytes {
+	if c.Packed += len(*to) - before; len(c.block) >= blockBytes {
 		c.squeeze()
 	}
 }
 
 func (c *cut) squeeze() {
 	if len(c.block) > 0 {
-		c.squeezed, c.block = append(c.squeezed, slices.Clone(compressor().EncodeAll(c.block, nil))), c.block[:0]
+		c.inBlock.Data = slices.Clone(compressor().EncodeAll(c.block, nil))
+		c.squeezed, c.block = append(c.squeezed, c.inBlock), c.block[:0]
 	}
 }
 
@@ -276,8 +355,19 @@ func (c *cut) newestTaken() (at Position) {
 	return at
 }
 
+// strike removes the acquires that leave memory. All the copies of one do so together.
+func (c *cut) strike(listed Resync) {
+	for i := 0; i < len(c.fates) && len(listed) > 0; i++ {
+		if f := c.fates[i]; f.archived && f.marks&recalled == 0 && !c.store.events[i].is(isRelease|isClaim) {
+			r := c.store.record(ref(i + 1))
+			delete(listed, r.fingerprint())
+			delete(listed, r.copyFingerprint())
+		}
+	}
+}
+
 // remainder returns a new store of the events that stay.
-func (c *cut) remainder(horizonOf func(address.Address) hop.Time) store {
+func (c *cut) remainder(horizonOf func(address.Address) hop.Time) *store {
 	staying := 0
 	for _, f := range c.fates {
 		staying += int(bit(!f.archived || f.marks&recalled != 0))

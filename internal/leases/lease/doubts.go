@@ -223,7 +223,7 @@ func (t *Table) InDoubt(d *Doubts, ips []address.Address, v Position, from, to h
 // appendUnowned appends the parts of a span in which a search for an owner gets as far as a size of range.
 func appendUnowned(dst []DoubtSpan, span DoubtSpan, found []finding, hostBits uint16) []DoubtSpan {
 	from, reached := span.From, true
-	for _, f := range append(slices.Clip(found), finding{turn: turn{at: hop.Forever}}) {
+	for _, f := range append(slices.Clip(found), finding{ownership: ownership{at: hop.Forever}}) {
 		if until := min(f.at, span.Until); reached && from < until {
 			dst = append(dst, DoubtSpan{from, until, span.Source})
 		}
@@ -260,37 +260,14 @@ func (t *Table) MiddleboxesOf(d *Doubts) map[hop.ServiceID]Lag {
 				}
 			}
 		}
-		events := t.store.events
+		all := t.store.freeze()
 		t.mu.RUnlock()
-		for i := range events {
-			if e := &events[i]; e.party.Middlebox() {
+		for e := range all.events {
+			if e.party.Middlebox() {
 				note(e.party.Service(), e.source)
 			}
 		}
 		d.middleboxes.sources = found
 	})
 	return d.middleboxes.sources
-}
-
-// InMemory returns the part of a listing that can still matter, which is what has not been archived.
-func (t *Table) InMemory(listed Listing) Listing {
-	kept := Listing{}
-	keep := func(fingerprints ...uint64) {
-		for _, f := range fingerprints {
-			if listed[f] {
-				kept[f] = true
-			}
-		}
-	}
-	for i := range t.store.events {
-		r := t.store.record(ref(i + 1))
-		keep(r.fingerprint(), r.copyFingerprint())
-	}
-	for _, r := range t.routes.records {
-		keep(r.fingerprint(), r.Event.fingerprint())
-	}
-	for _, s := range t.readiness.all {
-		keep(s.fingerprint())
-	}
-	return kept
 }

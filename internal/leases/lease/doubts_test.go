@@ -99,7 +99,7 @@ func (t *doubtTrial) recently(now int) int {
 	return own + t.rng.IntN(now-own+10)
 }
 
-func (t *doubtTrial) sendClaim(now int, listed Listing) {
+func (t *doubtTrial) sendClaim(now int, listed Resync) {
 	source, c := t.source, t.randomClaim(t.recently(now))
 	from := t.models[source].lease(c.Address, newClaim(&c, api.Scope{}).Terms.Possible.Until, t.fixed).UTC()
 	batch, _ := t.claim(c)
@@ -133,7 +133,7 @@ func (t *doubtTrial) sendEvent(now int) {
 
 // end retires the source, or has it list one claim.
 func (t *doubtTrial) end(now int) {
-	source, m, listed := t.source, t.models[t.source], Listing{}
+	source, m, listed := t.source, t.models[t.source], Resync{}
 	m.progress = max(m.progress, m.fixed+sec(grain*t.rng.IntN(3)))
 	fixed, progress := m.fixed, m.progress
 	if t.at++; t.rng.IntN(2) == 0 {
@@ -143,7 +143,7 @@ func (t *doubtTrial) end(now int) {
 		t.taken = append(t.taken, func(m *recompute.Map) { m.OpenEpoch(source) })
 		t.sendClaim(now, listed)
 		t.EndUnlisted(t.at, source, listed, progress, sec(now), fixed)
-		t.taken = append(t.taken, func(m *recompute.Map) { m.EndListing(source, progress.UTC(), sec(now).UTC(), fixed.UTC()) })
+		t.taken = append(t.taken, func(m *recompute.Map) { m.EndResync(source, progress.UTC(), sec(now).UTC(), fixed.UTC()) })
 	}
 	for o := range m.leased {
 		t.inexact = t.inexact || m.from(o, false, t.fixed) > fixed
@@ -207,7 +207,7 @@ func (t *doubtTrial) act(now, claims int) {
 	case t.rng.IntN(25) == 0:
 		t.end(now)
 	case t.rng.IntN(10) < claims:
-		t.sendClaim(now, Listing{})
+		t.sendClaim(now, Resync{})
 	default:
 		t.sendEvent(now)
 	}

@@ -105,8 +105,8 @@ func (r *Reach) addSent(b *Batch, e *Event) {
 // WidenReach adds a source's acquires in memory, of which release 0.5.0 kept no Reach.
 func (t *Table) WidenReach(r Reach, source string) Reach {
 	id := t.sources.lookup(source)
-	for i := range t.store.events {
-		if e := &t.store.events[i]; e.source == id && !e.is(isRelease|isClaim) {
+	for e := range t.events {
+		if e.source == id && !e.is(isRelease|isClaim) {
 			r.add(t.networks.name(e.addr.Network), e.addr.Prefix())
 		}
 	}

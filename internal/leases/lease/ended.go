@@ -13,18 +13,21 @@ import (
 func (t *Table) OldestEnded(from, to hop.Time) (hop.Time, error) {
 	for {
 		t.mu.RLock()
-		events, segments := t.store, t.segments
+		all, segments := t.store.freeze(), t.segments
 		t.mu.RUnlock()
 		archived, err := t.oldestArchived(segments, from, to)
 		if err == nil || t.isCurrent(segments) {
-			return max(from, min(archived, oldestEnded(&events, from, to))), err
+			for i := range all {
+				archived = min(archived, oldestEnded(&all[i], from, to))
+			}
+			return max(from, archived), err
 		}
 	}
 }
 
 func oldestEnded(held *store, from, to hop.Time) hop.Time {
-	type stretch struct{ first, last hop.Time }
-	oldest, seen := to, map[address.Address]stretch{}
+	type interval struct{ first, last hop.Time }
+	oldest, seen := to, map[address.Address]interval{}
 	for i := range held.events {
 		e := &held.events[i]
 		if e.from >= to {
@@ -32,9 +35,9 @@ func oldestEnded(held *store, from, to hop.Time) hop.Time {
 		}
 		s, followed := seen[e.addr]
 		if !followed {
-			s = stretch{e.from, e.from}
+			s = interval{e.from, e.from}
 		}
-		s = stretch{min(s.first, e.from), max(s.last, e.from)}
+		s = interval{min(s.first, e.from), max(s.last, e.from)}
 		r := held.record(ref(i + 1))
 		if b := held.tombstoneOver(e, newest); b != nil {
 			if ended, _, _ := b.end(r, new(Outcome)); ended.from < to {

@@ -48,7 +48,7 @@ func (t *routeTable) lastSeen(c Cursor) (fingerprint uint64) {
 // Tenures calls visit with those of each of some sorted addresses, from a time on.
 func (t *Table) Tenures(addresses []address.Address, from hop.Time, visit func(address.Address, []Tenure)) error {
 	for group := range slices.Chunk(addresses, lockedEvents) {
-		records, forgotten, err := t.appendRecords(nil, group, newest, stretch{from: from, to: hop.Forever})
+		records, forgotten, err := t.appendRecords(nil, group, newest, interval{from: from, to: hop.Forever})
 		if err != nil {
 			return err
 		}
@@ -59,7 +59,7 @@ func (t *Table) Tenures(addresses []address.Address, from hop.Time, visit func(a
 			var list []Tenure
 			found, records := findingsOf([]address.Address{a}, records, forgotten), records
 			if _, own := recordsOn(a, records); t.mayBeOverruled(own) {
-				if found, records, err = t.searchOwn(a, newest, stretch{from: from, to: hop.Forever}); err != nil {
+				if found, records, err = t.searchOwn(a, newest, interval{from: from, to: hop.Forever}); err != nil {
 					return err
 				}
 			}
@@ -108,6 +108,9 @@ func (t *Table) RoutesSince(seen *Cursor, from hop.Time) (byService map[string][
 	seen.LastRoutes = r.lastSeen(*seen)
 	if whole = c.Read == 0 || c.RouteEvents > len(r.records) || c.RouteClaims > len(r.claims) || min(c.RouteEvents, c.RouteClaims) < 0 || r.lastSeen(c) != c.LastRoutes; whole {
 		c = Cursor{}
+	}
+	if len(r.unresolved) > 0 { // An entry is being applied, so the reader must come back for what it has added.
+		seen.RouteEvents, seen.RouteClaims, seen.LastRoutes = c.RouteEvents, c.RouteClaims, c.LastRoutes
 	}
 	for _, record := range r.records[c.RouteEvents:] {
 		services[record.Event.Route.Service] = true
@@ -181,12 +184,12 @@ func routeTenures(spans []RouteSpan, names Names, from hop.Time) (list []RouteTe
 	return list
 }
 
-var apiRoles = [...]api.Role{hop.Plain: "", hop.Proxy: api.RoleProxy, hop.Gateway: api.RoleGateway, hop.Front: api.RoleFront}
+var apiRoles = [...]api.Role{hop.Plain: "", hop.Proxy: api.RoleProxy, hop.Gateway: api.RoleGateway, hop.VirtualIP: api.RoleFront}
 
 // Claim returns the tenure as a claim on an address that is sure throughout.
 func (t Tenure) Claim(a address.Address) api.Claim {
 	return api.Claim{
-		Address: a.Prefix(), Workload: t.Workload, Service: t.Service, Role: apiRoles[t.Role&hop.Front], Name: t.Name, Node: t.Node,
+		Address: a.Prefix(), Workload: t.Workload, Service: t.Service, Role: apiRoles[t.Role&hop.VirtualIP], Name: t.Name, Node: t.Node,
 		Zone: t.Zone, Version: t.Version, Sure: newPeriod(t.From, t.Until).api(),
 	}
 }
@@ -240,11 +243,11 @@ func (t *Table) ClaimsOn(source string, a address.Address, until hop.Time) (clai
 // ClaimedBy returns the addresses on which a source has claims in memory.
 func (t *Table) ClaimedBy(source string) map[address.Address]bool {
 	t.mu.RLock()
-	id, events, claimed := t.sources.lookup(source), t.store.events, map[address.Address]bool{}
+	id, all, claimed := t.sources.lookup(source), t.store.freeze(), map[address.Address]bool{}
 	t.mu.RUnlock()
-	for i := range events {
-		if events[i].source == id {
-			claimed[events[i].addr] = true
+	for e := range all.events {
+		if e.source == id {
+			claimed[e.addr] = true
 		}
 	}
 	return claimed

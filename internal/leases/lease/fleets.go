@@ -96,7 +96,7 @@ func (t *routeTable) resolveShared(p port, from hop.Time) {
 	s := hop.ServiceID(p >> 16)
 	for _, number := range t.byService[s] {
 		if other := newPort(s, number); len(t.ports[other].claims) > 0 && t.sharers(other) != nil {
-			t.resolve(other, from)
+			t.respan(other, from)
 		}
 	}
 }

@@ -63,7 +63,7 @@ func (t *Table) BoundsOf(source string) Bounds {
 }
 
 // DoubtGap gives a claim that is only possible to whatever would have stood behind a gap's tenants, among the records since an extent.
-// Those claims name no source, so no listing ends them. It reports whether any address may have lost an owner.
+// Those claims name no source, so no resync ends them. It reports whether any address may have lost an owner.
 func (t *Table) DoubtGap(at Position, since Extent, source string, in Bounds, from, until hop.Time) bool {
 	claims, hides := t.doubtsOfGap(since, source, in, newPeriod(from, until))
 	t.addDoubts(at, claims, from)

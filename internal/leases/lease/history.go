@@ -31,12 +31,9 @@ type history struct {
 	firstStale int
 	// shifted counts the refs that inserts have moved since the last repair.
 	shifted int
-	// claimed says that the address has claims or sightings. A revision may reach back to any time that is
-	// not fixed, and a sighting outlasts later acquires, so it has no checkpoints unless all are copies.
-	claimed bool
-	// own says that it has some record other than a copy of another region's verdict. Copies displace nothing,
-	// so one that is over matters to no later time.
-	own bool
+	// claimed says that the address has claims or sightings, and irregular that it has some record other than a claim with no marks. A sighting
+	// outlasts later acquires, and claims end them, so with both it has no checkpoints.
+	claimed, irregular bool
 	senders
 }
 
@@ -44,7 +41,7 @@ type history struct {
 //
 // Those all count from before time, and all the others have a time of their own that
 // is no earlier. So none of the former can end, release or be a copy of one of the
-// latter, and from time on they matter only if they still hold. Among copies the former also came first,
+// latter, and from time on they matter only if they still hold, or have displaced a claim for good. Among claims the former also came first,
 // so none of them replaces one of the latter.
 type checkpoint struct {
 	time    hop.Time
@@ -60,11 +57,7 @@ type checkpoint struct {
 func (h *history) note(s *store, i ref) {
 	f := &s.event(i).fact
 	h.senders.note(f)
-	if h.claimed, h.own = h.claimed || f.is(isClaim|sighted), h.own || f.flags != isClaim; !h.own {
-		said := new(s.record(i)).terms()
-		h.own = said.Yields < prevail || said.Since != 0
-	}
-	if h.claimed && h.own {
+	if h.claimed, h.irregular = h.claimed || f.is(isClaim|sighted), h.irregular || f.flags != isClaim; h.claimed && h.irregular {
 		h.checkpoints = h.checkpoints[:1]
 	}
 }
@@ -158,7 +151,7 @@ func (h *history) repair(s *store) {
 // divide returns the checkpoints that are due after last, among the refs before index end.
 func (h *history) divide(s *store, last checkpoint, end int) (found []checkpoint) {
 	refs := h.refs[last.index:end]
-	if len(refs) < 2*checkpointSpacing || h.claimed && h.own {
+	if len(refs) < 2*checkpointSpacing || h.claimed && h.irregular {
 		return nil
 	}
 	// earliest has the least time from each ref on, and oldest the least ref.
@@ -192,8 +185,11 @@ func (h *history) advance(s *store, last checkpoint, index int) checkpoint {
 	slices.SortFunc(records, record.compare)
 	if h.claimed {
 		_, revisions := revisionsOf(records)
-		for _, v := range revisions {
-			if !v.isOver(next.time) {
+		first, second := lastDisplacers(revisions, next.time)
+		follows := false // A revision ends only by the next of its claim.
+		for i, v := range revisions {
+			follows = i == first || i == second || follows && sameEvent(&records[v.record], &records[v.record-1])
+			if follows || !v.isOver(next.time) {
 				next.holding = append(next.holding, records[v.record].ref)
 			}
 		}
@@ -205,6 +201,24 @@ func (h *history) advance(s *store, last checkpoint, index int) checkpoint {
 		}
 	}
 	return next
+}
+
+// lastDisplacers returns the indexes, or -1, of two revisions that displace all that those which are over by a time do.
+// The second is for the tenant that the first spares.
+func lastDisplacers(revisions []revision, before hop.Time) (first, second int) {
+	last := func(wanted func(*revision) bool) int {
+		found := -1
+		for i := range revisions {
+			if v := &revisions[i]; v.isOver(before) && v.displacesFrom() != hop.Forever && wanted(v) && (found < 0 || v.Since > revisions[found].Since) {
+				found = i
+			}
+		}
+		return found
+	}
+	if first = last(func(*revision) bool { return true }); first < 0 || revisions[first].startOf == 0 {
+		return first, -1
+	}
+	return first, last(func(v *revision) bool { return v.startOf != revisions[first].startOf })
 }
 
 func (h *history) appendRecords(dst []record, s *store, v Position, from, to hop.Time) []record {

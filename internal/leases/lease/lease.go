@@ -81,7 +81,7 @@ type RouteSpan struct {
 	Route
 	// Disputed is true if there is no route because two disagree, or a source says that it is not known.
 	Disputed bool
-	// The routes that stand or may stand in the span, of which a front has many, are those of the span before but for
+	// The routes that stand or may stand in the span, of which a virtual IP has many, are those of the span before but for
 	// the changed ones. Now and then all has them too, in order. So a port's spans take room in proportion to its records.
 	changed, all []Route
 	// Unsure says that any of them may be gone: a removal shares their instant, or a source does not know the backend.

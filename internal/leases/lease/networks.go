@@ -68,15 +68,15 @@ func (n *networks) name(id address.Network) string {
 
 // only frees the ids that are in no scope, and have no event in memory and no archived lease that holds from before on. Flows
 // are newer than that, so none meets the leases of an id's former name.
-func (n networks) only(events []event, scopes map[string]*scope, before hop.Time) networks {
+func (n networks) only(all frozen, scopes map[string]*scope, before hop.Time) networks {
 	names := make([]string, len(n.list))
 	for id, until := range n.archived {
 		if until.start() > before {
 			names[id] = n.list[id]
 		}
 	}
-	for i := range events {
-		names[events[i].addr.Network] = n.list[events[i].addr.Network]
+	for e := range all.events {
+		names[e.addr.Network] = n.list[e.addr.Network]
 	}
 	for _, s := range scopes {
 		for i := range s.parts {

@@ -3,15 +3,17 @@ package lease
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/progress"
 )
 
 // A tenant that nobody has reported may have ended a claim that yields for good, and that claim's source can't know.
 //
-// Invariant: such a claim with no end is only possible after the gap too, until its source revises it not to yield so, or to begin after the gap.
+// Invariant: such a claim is only possible after the gap too, until its source revises it not to yield so, or to begin after the gap.
 
 // oustedDoubt returns the doubt on a claim from a time on. It ranks and yields as the claim does, and is named after it.
 func oustedDoubt(r *record, c terms, from hop.Time) record {
@@ -30,7 +32,7 @@ func (t *Table) oustedFrom(r *record, c terms) hop.Time {
 	return hop.Forever
 }
 
-// appendOustedDoubt appends the doubt on a record after a gap, if it is the newest revision of a claim with no end.
+// appendOustedDoubt appends the doubt on a record after a gap, if it is the newest revision of a claim that goes on past it.
 func (t *Table) appendOustedDoubt(claims []record, r *record, gap period) []record {
 	if !r.is(isClaim) || r.is(superseded) {
 		return claims
@@ -39,7 +41,7 @@ func (t *Table) appendOustedDoubt(claims []record, r *record, gap period) []reco
 	if last.ref != r.ref || c.Yields != yieldForGood {
 		return claims
 	}
-	if doubt := oustedDoubt(r, c.terms, gap.Until); doubt.terms().Possible.Until == hop.Forever && gap.Until < t.oustedFrom(r, c.terms) {
+	if doubt := oustedDoubt(r, c.terms, gap.Until); !doubt.terms().Possible.isEmpty() && gap.Until < t.oustedFrom(r, c.terms) {
 		return append(claims, doubt)
 	}
 	return claims
@@ -49,7 +51,7 @@ func (t *Table) appendOustedDoubt(claims []record, r *record, gap period) []reco
 func (t *Table) FollowOusted(at Position, since Extent, fixedBefore hop.Time) {
 	var doubts []record
 	for r := range t.recordsSince(since) {
-		if !r.is(isClaim) || r.party == 0 || t.store.event(r.ref).previous == 0 {
+		if s := t.store.of(r.addr); !slices.Contains(s.writers, writer{unknownSource, true}) || !r.is(isClaim) || r.party == 0 || s.event(r.ref).previous == 0 {
 			continue
 		}
 		_, c := t.store.newestRevision(&r)
@@ -62,18 +64,18 @@ func (t *Table) FollowOusted(at Position, since Extent, fixedBefore hop.Time) {
 	}
 }
 
-// Ousted returns, for each source whose claims have such a doubt, when the first of those begins. It reads all records in memory.
-func (t *Table) Ousted() map[string]hop.Time {
-	first := map[string]hop.Time{}
+// Ousted returns, for each source whose claims have such a doubt, the time from the first of those to the last. It reads all records in memory.
+func (t *Table) Ousted() map[string]progress.Span {
+	spans := map[string]progress.Span{}
 	for r := range t.recordsSince(Extent{}) {
 		if !r.is(isClaim) || r.is(superseded) || r.party == 0 || r.yields() != yieldForGood {
 			continue
 		}
-		if last, c := t.store.newestRevision(&r); last.ref == r.ref && c.Sure.Until == hop.Forever {
-			if source, from := t.sources.name(r.source), t.oustedFrom(&r, c.terms); from < cmp.Or(first[source], hop.Forever) {
-				first[source] = from
+		if last, c := t.store.newestRevision(&r); last.ref == r.ref {
+			if source, from := t.sources.name(r.source), t.oustedFrom(&r, c.terms); from != hop.Forever {
+				spans[source] = progress.Span{From: min(from, cmp.Or(spans[source].From, from)), To: max(c.Sure.Until, spans[source].To)}
 			}
 		}
 	}
-	return first
+	return spans
 }

@@ -10,7 +10,7 @@ import (
 // A pool is a prefix of a scope whose addresses are leased one by one. If its source asks, the table claims it for nobody
 // in that source's name, so that an address between tenants does not take a wider range's name.
 //
-// Invariant: that claim has no since, so it ends no other lease, and no listing ends it. It prevails, so it is in no conflict.
+// Invariant: that claim has no since, so it ends no other lease, and no resync ends it. It prevails, so it is in no conflict.
 const poolWorkload, poolID = "(scope)", "scope" + leftOutSuffix
 
 func (p *scopePart) isPool() bool { return p.addr.IsRange() && !p.whole }
@@ -69,8 +69,8 @@ func (r *record) isPoolClaim() bool { return r.is(isClaim) && string(r.claimID()
 
 // FreeLeasedPools frees the pools that their own sources have leased whole since an extent, from when those leases count.
 func (t *Table) FreeLeasedPools(at Position, since Extent) {
-	for i, end := since.events, len(t.store.events); i < end; i++ {
-		if e := t.store.events[i]; e.addr.IsRange() && e.previous != 0 && !new(t.store.record(ref(i+1))).isPoolClaim() {
+	for e := range t.recordsSince(since) {
+		if e.addr.IsRange() && t.store.eventOf(&e).previous != 0 && !e.isPoolClaim() {
 			freed := poolClaim(e.addr, e.source, false)
 			old, _ := t.store.newestRevision(&freed)
 			if old.ref != 0 && old.from > e.from { // A later lease has come first, and freeing it again would be a repeat.

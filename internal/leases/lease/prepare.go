@@ -27,7 +27,7 @@ func (t *Table) PrepareRequest(req *api.LeaseRequest) (Batch, error) {
 		}
 		firsts := foldRepeats(b.Events)
 		t.mu.RLock()
-		if b.Cuts = t.cuts; len(b.Claims) > 0 {
+		if b.Cuts = t.moves; len(b.Claims) > 0 {
 			b.Horizon = t.horizon
 		}
 		segments := t.segments

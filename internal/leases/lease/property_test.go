@@ -391,7 +391,7 @@ func TestCheckpointsChangeNoAnswer(t *testing.T) {
 				tr.wantOwners(v, from, from+2*grain)
 				tr.wantChanges(tr.at-1, tr.at, sec(now))
 			}
-			for _, h := range tr.store.histories {
+			for _, h := range tr.store.list[0].histories {
 				if len(h.checkpoints) > 1 {
 					return
 				}

@@ -16,6 +16,11 @@ func TestRangeHoldersAreTheSameInMemoryAndInTheArchive(t *testing.T) {
 	}
 	for _, horizon := range []int{0, 60, 100} {
 		s.archive(horizon)
+		s.send(acquired(200+horizon, fmt.Sprintf("10.4.%d.0/24", horizon), "outside-1"))
+		ranges := s.RangesOf(map[string]bool{"db": true, "outside": true, "internet": true, "unknown": true}, sec(0))
+		if got := ranges["outside"]; len(ranges) != 2 || fmt.Sprint(ranges["db"], got[0], got[len(got)-1]) != fmt.Sprintf("[10.1.0.0/24] 0.0.0.0/0 10.4.%d.0/24", horizon) {
+			t.Errorf("with the horizon at %d, the ranges are %v", horizon, ranges)
+		}
 		for during, want := range map[[2]int]string{{0, 10}: "[]", {0, 60}: "[db outside]", {50, 70}: "[outside]", {40, 200}: "[db office outside]", {150, 200}: "[office outside]"} {
 			holders, err := s.RangeHolders(sec(during[0]), sec(during[1]))
 			var names []string

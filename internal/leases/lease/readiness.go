@@ -19,7 +19,7 @@ const (
 	saysReady
 	// saysNothing is for a source that has been retired.
 	saysNothing
-	// leftOut is for a statement that a listing did not repeat, or that has left retention.
+	// leftOut is for a statement that a resync did not repeat, or that has left retention.
 	leftOut
 )
 
@@ -94,7 +94,7 @@ func (t *Table) statementBy(source sourceID, b *Batch, e *Event) statement {
 	if e.Kind == ready {
 		s.State = saysReady
 	}
-	if b.VouchedBefore != 0 { // An epoch's listing says again what has been withdrawn.
+	if b.VouchedBefore != 0 { // An epoch's resync says again what has been withdrawn.
 		for _, earlier := range saidBy(t.readiness.byService[s.Service], s.Source, hop.Forever) {
 			if earlier.State >= saysNothing {
 				s.Time = max(s.Time, earlier.Time+1)
@@ -117,7 +117,7 @@ func (t *readinessTable) lastWords(source sourceID) iter.Seq[statement] {
 }
 
 // withdraw ends what a source has last said, unless it is listed, at progress or that statement.
-func (t *readinessTable) withdraw(source sourceID, progress hop.Time, as readyState, listed Listing) {
+func (t *readinessTable) withdraw(source sourceID, progress hop.Time, as readyState, listed Resync) {
 	for s := range t.lastWords(source) {
 		if !listed[s.fingerprint()] {
 			t.add([]statement{{Service: s.Service, Source: source, Time: max(progress, s.Time), State: as}})
@@ -192,7 +192,7 @@ func (t *Table) UnreadySince(service hop.ServiceID, at hop.Time) (since hop.Time
 // unreadiness is UnreadySince, and also returns the first later time at which that may change.
 func (t *Table) unreadiness(service hop.ServiceID, at hop.Time) (since hop.Time, ok bool, change hop.Time) {
 	t.mu.RLock()
-	rest, s := slices.Clone(t.readiness.byService[service]), t.store
+	rest := slices.Clone(t.readiness.byService[service])
 	t.mu.RUnlock()
 	// A source's word stands for its leases up to this time. One that was retired may have acquired more.
 	spoken, ready := map[sourceID]hop.Time{unknownSource: hop.Forever}, false
@@ -215,7 +215,7 @@ func (t *Table) unreadiness(service hop.ServiceID, at hop.Time) (since hop.Time,
 	if ready || !ok {
 		return 0, false, change
 	}
-	for _, held := range t.heldUnspoken(&s, service, spoken) {
+	for _, held := range t.heldUnspoken(service, spoken) {
 		switch {
 		case held.has(at):
 			return 0, false, min(change, held.Until)
@@ -239,7 +239,7 @@ func (t *Table) UnreadyIn(service hop.ServiceID, w hop.Window) (unready bool, un
 }
 
 // heldUnspoken returns when a service's acquires hold, or its claims may, but for those that their sources' words stand for.
-func (t *Table) heldUnspoken(s *store, service hop.ServiceID, spoken map[sourceID]hop.Time) (held []period) {
+func (t *Table) heldUnspoken(service hop.ServiceID, spoken map[sourceID]hop.Time) (held []period) {
 	unspoken := func(f *fact) bool {
 		if f.party.Service() != service {
 			return false
@@ -248,8 +248,7 @@ func (t *Table) heldUnspoken(s *store, service hop.ServiceID, spoken map[sourceI
 		return !ok || f.time > upTo
 	}
 	read := map[address.Address]bool{}
-	for i := range s.events {
-		e := &s.events[i]
+	for e := range t.freeze().events {
 		if !unspoken(&e.fact) || read[e.addr] {
 			continue
 		}

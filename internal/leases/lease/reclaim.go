@@ -67,7 +67,7 @@ func (t *Table) Reclaim(expired hop.Time) bool {
 	next.sources = next.sources.only(sources, before)
 	next.services = next.services.only(services, expired)
 	if !t.Replaying && t.networks.count() > t.maxNetworks/2 {
-		next.networks = t.networks.only(t.store.events, t.scopes, before)
+		next.networks = t.networks.only(t.store.freeze(), t.scopes, before)
 	}
 	if len(next.services.freed) > 0 || next.networks.count() < t.networks.count() || next.cuts > 0 && next.firstHorizon <= before {
 		next.forgotten = max(next.forgotten, before) // Until now, all of history is known.
@@ -99,8 +99,7 @@ func (c *contents) inUse(before hop.Time) (services []bool, sources map[sourceID
 		services[id] = id == 0 || until.start() > before
 	}
 	previous := noSource
-	for i := range c.store.events {
-		e := &c.store.events[i]
+	for e := range c.store.freeze().events {
 		services[e.party.Service()] = true
 		if e.source != previous && !e.is(isRelease) {
 			sources[e.source], previous = true, e.source

@@ -41,7 +41,7 @@ const (
 	sighted
 	// isClaim marks a revision of a claim, whose details begin with its terms.
 	isClaim
-	// imposed marks a release that a listing or a retirement has made, and no source has sent, or a tombstone's revision. It changes no owner.
+	// imposed marks a release that a resync or a retirement has made, and no source has sent, or a tombstone's revision. It changes no owner.
 	imposed
 
 	// copyFlags tell the copies of an acquire apart, with their sources and details.

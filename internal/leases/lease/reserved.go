@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -63,11 +64,11 @@ func (t *Table) mayBeOverruled(own []record) bool {
 }
 
 // searchOwn is search for who holds exactly this IP or range.
-func (t *Table) searchOwn(a address.Address, v Position, during stretch) ([]finding, []record, error) {
+func (t *Table) searchOwn(a address.Address, v Position, during interval) ([]finding, []record, error) {
 	found, records, err := t.search(a, v, during)
 	for i, f := range found {
 		if f.hostBits != a.HostBits {
-			found[i] = finding{turn: turn{at: f.at, owner: nobody}, hostBits: a.HostBits}
+			found[i] = finding{ownership: ownership{at: f.at, owner: nobody}, hostBits: a.HostBits}
 		}
 	}
 	return found, records, err
@@ -103,33 +104,41 @@ func underReservations(found []finding, layers [][]finding, records []record) []
 	})
 }
 
-// withOverruled repeats each change of a range that may be reserved, for what other sources have leased inside that range.
-// The changes are those of some events up to a position.
-func (t *Table) withOverruled(changes []Change, events []event, v Position) []Change {
+// overruledInside returns, for each range that some events up to a position change and that may be reserved, what other sources have leased inside it.
+func (t *Table) overruledInside(events iter.Seq[[]event], v Position) map[address.Address]map[address.Address]bool {
 	var sizes widths
 	changers, inside := map[address.Address]sourceID{}, map[address.Address]map[address.Address]bool{}
-	for i := range events {
-		if e := &events[i]; e.addr.IsRange() && e.is(isClaim) && t.mayBeReserved(e.addr) {
-			if earlier, has := changers[e.addr]; !has {
-				changers[e.addr], inside[e.addr], sizes = e.source, map[address.Address]bool{}, sizes.with(e.addr)
-			} else if earlier != e.source {
-				changers[e.addr] = noSource
+	for piece := range events {
+		for i := range piece {
+			if e := &piece[i]; e.addr.IsRange() && e.is(isClaim) && t.mayBeReserved(e.addr) {
+				if earlier, has := changers[e.addr]; !has {
+					changers[e.addr], inside[e.addr], sizes = e.source, map[address.Address]bool{}, sizes.with(e.addr)
+				} else if earlier != e.source {
+					changers[e.addr] = noSource
+				}
 			}
 		}
 	}
 	if len(changers) == 0 {
-		return changes
+		return nil
 	}
 	var search []address.Address
-	for _, e := range t.eventsBetween(0, v) {
+	for e := range t.freeze().events {
 		search = sizes.appendSearch(search[:0], e.addr)
 		for _, around := range search[1:] {
-			if changer, changed := changers[around]; changed && changer != e.source {
+			if changer, changed := changers[around]; changed && changer != e.source && e.at <= v {
 				inside[around][e.addr] = true
 			}
 		}
 	}
-	var all []Change
+	return inside
+}
+
+// withOverruled repeats each change of such a range for what is inside it.
+func withOverruled(changes []Change, inside map[address.Address]map[address.Address]bool) (all []Change) {
+	if inside == nil {
+		return changes
+	}
 	for _, c := range changes {
 		all = append(all, c)
 		for _, c.Address = range slices.SortedFunc(maps.Keys(inside[c.Address]), address.Address.Compare) {

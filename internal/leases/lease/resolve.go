@@ -145,22 +145,22 @@ func appendAcquire(dst []tenure, copies []record, next []succession, first int32
 	return dst
 }
 
-// What a turn has in place of an owner.
+// What an ownership has in place of an owner.
 const (
 	nobody    = -1
 	twoClaims = -2
 	unsure    = -3
 )
 
-// A turn says how one address stands from at on.
-type turn struct {
+// An ownership says how one address stands from at on.
+type ownership struct {
 	at hop.Time
 	// owner is the index of the first copy of the owner's acquire, that of its claim, or one of the above.
 	owner int32
 	// rivals differ only if the two claims are a conflict between sources.
 	rivals [2]sourceID
-	// unvouched is set if the two claims are only a lease of that party and its rival from a restore.
-	unvouched hop.Party
+	// unverified is set if the two claims are only a lease of that party and its rival from a restore.
+	unverified hop.Party
 }
 
 // An edge is the start or the end of the tenure or contender at an index.
@@ -181,25 +181,25 @@ func sortEdges(edges []edge) {
 	slices.SortFunc(edges, func(a, b edge) int { return cmp.Compare(a.at, b.at) })
 }
 
-// appendTurn appends a turn, unless it says the same as the last of those from index start on.
-func appendTurn(dst []turn, start int, now turn) []turn {
-	if last := len(dst) - 1; last >= start && dst[last].owner == now.owner && dst[last].rivals == now.rivals && dst[last].unvouched == now.unvouched {
+// appendOwnership appends an ownership, unless it says the same as the last of those from index start on.
+func appendOwnership(dst []ownership, start int, now ownership) []ownership {
+	if last := len(dst) - 1; last >= start && dst[last].owner == now.owner && dst[last].rivals == now.rivals && dst[last].unverified == now.unverified {
 		return dst
 	}
 	return append(dst, now)
 }
 
-// appendTurns appends each change in how an address stands, given its sorted records.
-// The first turn is at its first acquire or claim.
-func appendTurns(dst []turn, records []record) []turn {
+// appendOwnerships appends each change in how an address stands, given its sorted records.
+// The first ownership is at its first acquire or claim.
+func appendOwnerships(dst []ownership, records []record) []ownership {
 	if n := len(records); n > 0 && records[n-1].is(isClaim) {
-		return append(dst, turnsWithClaims(records, appendEventTurns(nil, records))...)
+		return append(dst, ownershipsWithClaims(records, appendEventOwnerships(nil, records))...)
 	}
-	return appendEventTurns(dst, records)
+	return appendEventOwnerships(dst, records)
 }
 
-// appendEventTurns is appendTurns for the acquires alone. Claims only end those that yield to them.
-func appendEventTurns(dst []turn, records []record) []turn {
+// appendEventOwnerships is appendOwnerships for the acquires alone. Claims only end those that yield to them.
+func appendEventOwnerships(dst []ownership, records []record) []ownership {
 	tenures, edges := appendTenures(make([]tenure, 0, usualEvents), records), make([]edge, 0, 2*usualEvents)
 	for i, c := range tenures {
 		edges = appendEdges(edges, i, c.from, c.until)
@@ -213,7 +213,7 @@ func appendEventTurns(dst []turn, records []record) []turn {
 		}
 	}
 	if leased < hop.Forever && (len(edges) == 0 || leased < edges[0].at) {
-		dst = append(dst, turn{at: leased, owner: nobody})
+		dst = append(dst, ownership{at: leased, owner: nobody})
 	}
 	// holding has the indexes of the tenures that hold, and place where each is in it.
 	holding, place := make([]int32, 0, usualEvents), make([]int32, 0, usualEvents)
@@ -240,16 +240,16 @@ func appendEventTurns(dst []turn, records []record) []turn {
 			}
 			deciding = many.appendTo(nil)
 		}
-		now := turn{at: e.at, owner: ownerAmong(deciding, tenures, records)}
+		now := ownership{at: e.at, owner: ownerAmong(deciding, tenures, records)}
 		if now.owner == twoClaims {
-			now.rivals, now.unvouched = rivalsAmong(deciding, tenures, records), unvouchedAmong(holding, tenures, records)
+			now.rivals, now.unverified = rivalsAmong(deciding, tenures, records), unverifiedAmong(holding, tenures, records)
 		}
-		dst = appendTurn(dst, start, now)
+		dst = appendOwnership(dst, start, now)
 	}
 	return dst
 }
 
-// ownerAmong returns a turn's owner. One workload is one claim, and its latest acquire
+// ownerAmong returns an ownership's owner. One workload is one claim, and its latest acquire
 // names the service, unless it has two at that instant.
 func ownerAmong(holding []int32, tenures []tenure, records []record) int32 {
 	if len(holding) == 0 {

@@ -33,9 +33,9 @@ func (t *routeTable) keepOverride(r routeRecord) {
 	}
 }
 
-// keepVetoes follows a source's listing. One that has forgotten its routes for some time lists a promised
+// keepVetoes follows a source's resync. One that has forgotten its routes for some time lists a promised
 // removal in their place, and can't know which of its stale events would end that. So it is repeated after each.
-func (t *Table) keepVetoes(listed Listing, source sourceID, end hop.Time) {
+func (t *Table) keepVetoes(listed Resync, source sourceID, end hop.Time) {
 	var own []routeCopy
 	for _, r := range t.routes.records {
 		if r.Source == source && !r.Withdrawn {

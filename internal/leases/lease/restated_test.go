@@ -42,7 +42,7 @@ func TestListedVetoOutlastsItsSourcesStaleRoutes(t *testing.T) {
 	s := newScenario(t)
 	s.from("west").send(kept(10, "west"))
 	s.from("east").send(kept(10, "first"), kept(40, "second"), routed(60, "gw", 80, ""))
-	listed, events := s.NewListing(), []api.Event{kept(20, ""), kept(80, "west")}
+	listed, events := s.NewResync(), []api.Event{kept(20, ""), kept(80, "west")}
 	s.send(events...)
 	batch, err := s.prepare(events...)
 	s.must(err)
@@ -60,12 +60,12 @@ func TestListingDoesNotEndTheRouteOfAnEarlierReleaseThatOverrodeItsOwn(t *testin
 	s.from("deploy").send(routed(20, "gw", 80, "checkout"))
 	s.Replaying = false
 	s.from("agent").send(saidAgain(40, "legacy"))
-	listed := s.NewListing()
+	listed := s.NewResync()
 	batch, err := s.prepare(gateway, saidAgain(40, "legacy"))
 	s.must(err)
 	s.List(listed, &batch)
 	s.EndStale(s.at, listed, nil, "agent", nil, sec(50), sec(50))
-	s.EndListing(s.at, listed, sec(50))
+	s.EndResync(s.at, listed, sec(50))
 	s.wantBackends(map[int]string{30: "checkout", 60: ""})
 }
 
@@ -73,7 +73,7 @@ func TestListingSparesARenewalOfTheRouteThatItLists(t *testing.T) {
 	for renewed, want := range map[string]string{"checkout": "checkout", "other": ""} {
 		s := newScenario(t)
 		s.from("agent").send(routed(10, "gw", 80, "checkout"), routed(40, "gw", 80, renewed))
-		listed := s.NewListing()
+		listed := s.NewResync()
 		batch, err := s.prepare(routed(10, "gw", 80, "checkout"))
 		s.must(err)
 		s.List(listed, &batch)

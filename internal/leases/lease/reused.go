@@ -145,7 +145,7 @@ func (n *namesake) hear(archived []record) {
 	}
 }
 
-// dropped returns the fixed time that a claim takes from its archived revision. A listing may leave out what its source has vouched for.
+// dropped returns the fixed time that a claim takes from its archived revision. A resync may leave out what its source has vouched for.
 func (t *Table) dropped(b *Batch, c *Claim, fixedBefore hop.Time) period {
 	drops := c.Subject.Drops.within(max(b.VouchedBefore, t.expired), fixedBefore)
 	if !drops.isEmpty() {

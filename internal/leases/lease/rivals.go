@@ -54,7 +54,7 @@ func (d *dictionary) rivalNames(rivals [2]sourceID) [2]string {
 // findConflicts works out an address's conflicts again from a time on, which is not
 // before its horizon.
 func (c *contents) findConflicts(a address.Address, from hop.Time) {
-	if h := c.store.histories[a]; !c.store.mayConflict() || h != nil && !h.mayConflict() {
+	if s := c.store.of(a); !s.mayConflict() || s.histories[a] != nil && !s.histories[a].mayConflict() {
 		return
 	}
 	spans := slices.DeleteFunc(c.conflicts[a], func(s conflictSpan) bool { return s.from >= from })
@@ -66,14 +66,14 @@ func (c *contents) findConflicts(a address.Address, from hop.Time) {
 	for i := range records {
 		own.note(&records[i].fact)
 	}
-	turns := make([]turn, 0, 2*usualEvents)
+	ownerships := make([]ownership, 0, 2*usualEvents)
 	if own.mayConflict() {
 		slices.SortFunc(records, record.compare)
-		turns = append(appendTurns(turns, records), turn{at: hop.Forever})
+		ownerships = append(appendOwnerships(ownerships, records), ownership{at: hop.Forever})
 	}
-	for i, t := range turns {
-		if t.rivals[0] != t.rivals[1] && turns[i+1].at > from {
-			spans = append(spans, conflictSpan{t.rivals, max(t.at, from), turns[i+1].at})
+	for i, t := range ownerships {
+		if t.rivals[0] != t.rivals[1] && ownerships[i+1].at > from {
+			spans = append(spans, conflictSpan{t.rivals, max(t.at, from), ownerships[i+1].at})
 		}
 	}
 	c.setConflicts(a, spans)
@@ -137,14 +137,17 @@ func (t *Table) Conflicts(from, to hop.Time) []Conflict {
 func (t *Table) Retire(at Position, source string, progress, fixedBefore hop.Time) Outcome {
 	id, a, out := t.sources.lookup(source), arrival{at: at, fixedBefore: fixedBefore}, Outcome{Oldest: hop.Forever}
 	own, end := t.oneOf([]string{source}), func(c terms) []terms { return []terms{c.until(progress)} }
-	if t.BeforeScopes || t.FirstClaims || slices.ContainsFunc(t.store.tombstones, func(b tombstone) bool { return b.Source == id }) {
+	buried := func(s *store) bool {
+		return slices.ContainsFunc(s.tombstones, func(b tombstone) bool { return b.Source == id })
+	}
+	if t.BeforeScopes || t.FirstClaims || slices.ContainsFunc(t.store.list, buried) {
 		out = t.rewrite(a, own, nil, end)
 	} else {
 		t.bury(tombstone{Source: id, At: at, Progress: progress, Fixed: fixedBefore}, &out)
 		t.rewriteRoutes(a, own, nil, end, &out)
 	}
 	withdrawals := func(yield func(record) bool) {
-		for records := range t.recordsWhere(func(e *event) bool { return e.source == id && e.is(promised) }) {
+		for records := range t.recordsAmong(t.sweepFor(false, id.is), func(e *event) bool { return e.source == id && e.is(promised) }) {
 			for _, c := range appendTenures(make([]tenure, 0, usualEvents), records) {
 				r, from := records[c.record], max(progress, fixedBefore, c.from)
 				if c.promised && r.source == id && from < c.until {
@@ -169,8 +172,8 @@ func (t *Table) Retire(at Position, source string, progress, fixedBefore hop.Tim
 // NewestPromise returns the greatest time among a source's events of the kinds that Retire takes back, and perhaps its plain ones, or 0.
 func (t *Table) NewestPromise(source string, plain bool) (latest hop.Time) {
 	id := t.sources.lookup(source)
-	for i := range t.store.events {
-		if e := &t.store.events[i]; e.source == id && (e.is(promised) || plain && !e.is(isClaim)) {
+	for e := range t.events {
+		if e.source == id && (e.is(promised) || plain && !e.is(isClaim)) {
 			latest = max(latest, e.time)
 		}
 	}
@@ -220,21 +223,27 @@ func (t *Table) promiseStands(walk *pass, b *Batch, e *Event) bool {
 // recordsWhere yields, in one buffer, the sorted records of each address that has an event that matches.
 // The caller may add records meanwhile, at the addresses that it has had.
 func (t *Table) recordsWhere(match func(*event) bool) iter.Seq[[]record] {
+	return t.recordsAmong(t.sweep, match)
+}
+
+func (t *Table) recordsAmong(stores iter.Seq[*store], match func(*event) bool) iter.Seq[[]record] {
 	return func(yield func([]record) bool) {
 		var records []record
-		seen := make([]bool, len(t.store.events))
-		for i := range seen {
-			e := &t.store.events[i]
-			if seen[i] || !match(e) {
-				continue
-			}
-			records = t.store.appendRecords(records[:0], e.addr, newest, 0, hop.Forever)
-			for j := t.store.last(e.addr); j != 0; j = t.store.event(j).previous {
-				seen[j-1] = true
-			}
-			slices.SortFunc(records, record.compare)
-			if !yield(records) {
-				return
+		for s := range stores {
+			seen := make([]bool, len(s.events))
+			for i := range seen {
+				e := &s.events[i]
+				if seen[i] || !match(e) {
+					continue
+				}
+				records = s.appendRecords(records[:0], e.addr, newest, 0, hop.Forever)
+				for j := s.last(e.addr); j != 0; j = s.event(j).previous {
+					seen[j-1] = true
+				}
+				slices.SortFunc(records, record.compare)
+				if t.spend(len(records) * rewriteWork); !yield(records) {
+					return
+				}
 			}
 		}
 	}
@@ -250,20 +259,10 @@ func (t *Table) addRecord(at Position, r *record) {
 	t.store.add(r, at)
 }
 
-// addEach makes room for some records, and calls add for each with the lock held. They may be as many as the table has
-// leases, so it keeps no list of them: it counts them, and then takes them again. Adding one must not alter the rest.
+// addEach calls add for each of some records, with the lock held. They may be as many as the table has
+// leases, so it keeps no list of them. Adding one must not alter the rest.
 func (t *Table) addEach(records iter.Seq[record], add func(*record)) {
-	room, before, count := t.store, len(t.store.events), 0
 	var piece []record
-	for r := range records {
-		if count++; count <= lockedEvents {
-			piece = append(piece, r)
-		}
-	}
-	room.reserve(count)
-	t.mu.Lock()
-	t.store = room
-	t.mu.Unlock()
 	flush := func() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
@@ -272,14 +271,21 @@ func (t *Table) addEach(records iter.Seq[record], add func(*record)) {
 		}
 		piece = piece[:0]
 	}
-	if count > lockedEvents {
-		piece = piece[:0]
-		for r := range records {
-			if piece = append(piece, r); len(piece) == lockedEvents {
-				flush()
-			}
+	derived := t.Extent()
+	finish := func() {
+		flush()
+		t.derive(derived)
+		derived = t.Extent()
+	}
+	if l := t.running(); l != nil {
+		l.beforePause = finish
+		defer func() { l.beforePause = nil }()
+	}
+	for r := range records {
+		t.spend(rewriteWork)
+		if piece = append(piece, r); len(piece) == lockedEvents {
+			flush()
 		}
 	}
-	flush()
-	t.derive(before)
+	finish()
 }

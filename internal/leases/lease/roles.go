@@ -67,6 +67,7 @@ func (t *Table) reviewRoles() {
 	if len(t.doubtedRoles) == 0 {
 		return
 	}
+	defer t.atOnce()()
 	first := t.rolesInMemory(t.doubtedRoles)
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -127,8 +128,8 @@ func (r rebuiltRoles) in(w hop.Window, p hop.Party, otherwise hop.Time) hop.Time
 // replaced in time. A role from before the horizon is suspect if memory has its service only in other roles. All then wait for TakeRoles.
 func (t *Table) RebuildRoles(from hop.Time) {
 	parties, held := map[hop.Party]bool{}, map[hop.ServiceID]bool{}
-	for i := range t.store.events {
-		if e := &t.store.events[i]; !e.is(isRelease) {
+	for e := range t.events {
+		if !e.is(isRelease) {
 			if _, middlebox := t.middleboxes[e.party.Service()]; middlebox {
 				held[e.party.Service()] = true
 			}

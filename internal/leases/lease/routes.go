@@ -73,6 +73,9 @@ const maxCachedRoutes = 256
 // A routeTable keeps every route event of the retention in memory: there are few,
 // and collapse must never wait for a disk. Table.mu guards it.
 type routeTable struct {
+	// unresolved has the ports whose spans lack their newest events or claims. It is empty between two entries.
+	unresolved map[port]bool
+
 	// records and claims are only appended to, so a snapshot can share them.
 	records []routeRecord
 	claims  []routeClaim
@@ -126,7 +129,7 @@ type portHistory struct {
 
 // cachedRoutes holds for the windows within [from, until).
 type cachedRoutes struct {
-	fronts      bool // It has their routes too.
+	virtualIPs  bool // It has their routes too.
 	routes      *Routes
 	from, until hop.Time
 }
@@ -153,6 +156,10 @@ func newRouteTable(records []routeRecord, claims []routeClaim) *routeTable {
 // index notes that a source has named a route, and returns its port's history.
 func (t *routeTable) index(r Route, source sourceID) *portHistory {
 	p := newPort(r.Service, r.Port)
+	if t.unresolved == nil {
+		t.unresolved = map[port]bool{}
+	}
+	t.unresolved[p] = true
 	if who := (speaker{p, source}); !t.speakers[who] {
 		t.speakers[who] = true
 		t.weights.charge(source, portBytes, routeBytes)
@@ -206,6 +213,13 @@ func (h *portHistory) add(r routeRecord) {
 
 // resolve works out a port's spans again from a time on.
 func (t *routeTable) resolve(p port, from hop.Time) {
+	delete(t.unresolved, p)
+	t.respan(p, from)
+	t.resolveShared(p, from)
+}
+
+// respan leaves a port unresolved if it was, since its own news may be of an earlier time.
+func (t *routeTable) respan(p port, from hop.Time) {
 	h := t.ports[p]
 	slices.SortStableFunc(h.events, func(a, b routeRecord) int { return cmp.Compare(a.From, b.From) })
 	// Go back only as far as an event could be the latest at from.
@@ -240,7 +254,6 @@ func (t *routeTable) resolve(p port, from hop.Time) {
 	}
 	t.invalidate(min(spanStart(old, same), spanStart(spans, kept+same)))
 	h.spans = spans
-	t.resolveShared(p, from)
 }
 
 // steps returns, in order, those of a port's claims, of its fleets, and of its events from an index on.
@@ -282,9 +295,9 @@ func (t *routeTable) invalidate(at hop.Time) {
 }
 
 // cached returns a window's routes, or nil.
-func (t *routeTable) cached(w hop.Window, fronts bool) *Routes {
+func (t *routeTable) cached(w hop.Window, virtualIPs bool) *Routes {
 	for _, c := range slices.Backward(*t.cache.Load()) {
-		if c.from <= w.Start() && w.End() <= c.until && c.fronts == fronts {
+		if c.from <= w.Start() && w.End() <= c.until && c.virtualIPs == virtualIPs {
 			return c.routes
 		}
 	}
@@ -307,7 +320,7 @@ func (t *routeTable) without(before hop.Time) *routeTable {
 }
 
 // withoutRemoved returns the table less the ports on which nothing has stood or happened from
-// before on. Earlier releases also dropped those whose routes disagree, as a front's do.
+// before on. Earlier releases also dropped those whose routes disagree, as a virtual IP's do.
 func (t *routeTable) withoutRemoved(before hop.Time, replaying bool) *routeTable {
 	return t.less(t.claims, func(r routeRecord) bool {
 		h := t.ports[r.Event.port()]
@@ -328,12 +341,12 @@ func (t *routeTable) less(claims []routeClaim, needless func(routeRecord) bool) 
 // changes get the same pointer.
 func (t *Table) Routes(w hop.Window) *Routes { return t.routesOf(w, true) }
 
-// MiddleboxRoutes is Routes without those of fronts, which no hop is followed on. A fleet has
+// MiddleboxRoutes is Routes without those of virtual IPs, which no hop is followed on. A fleet has
 // thousands of those, and may change some in every window.
 func (t *Table) MiddleboxRoutes(w hop.Window) *Routes { return t.routesOf(w, false) }
 
-func (t *Table) routesOf(w hop.Window, fronts bool) *Routes {
-	if routes := t.unlockedRoutes.Load().cached(w, fronts); routes != nil {
+func (t *Table) routesOf(w hop.Window, virtualIPs bool) *Routes {
+	if routes := t.unlockedRoutes.Load().cached(w, virtualIPs); routes != nil {
 		return routes
 	}
 	t.mu.RLock()
@@ -341,10 +354,10 @@ func (t *Table) routesOf(w hop.Window, fronts bool) *Routes {
 	r := t.routes
 	r.cacheMu.Lock()
 	defer r.cacheMu.Unlock()
-	if routes := r.cached(w, fronts); routes != nil {
+	if routes := r.cached(w, virtualIPs); routes != nil {
 		return routes
 	}
-	cache, built := *r.cache.Load(), r.build(w, t.middleboxes, t.rebuilt, fronts)
+	cache, built := *r.cache.Load(), r.build(w, t.middleboxes, t.rebuilt, virtualIPs)
 	if t.HasCopies() {
 		built.routes.leadToOtherRegions(t.services.Again())
 	}
@@ -352,9 +365,9 @@ func (t *Table) routesOf(w hop.Window, fronts bool) *Routes {
 	return built.routes
 }
 
-func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes, rebuilt rebuiltRoles, fronts bool) cachedRoutes {
+func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes, rebuilt rebuiltRoles, virtualIPs bool) cachedRoutes {
 	r := &Routes{declared: map[hop.ServiceID]bool{}}
-	c := cachedRoutes{routes: r, until: hop.Forever, fronts: fronts}
+	c := cachedRoutes{routes: r, until: hop.Forever, virtualIPs: virtualIPs}
 	changesAt := func(at hop.Time) {
 		switch {
 		case at <= w.Start():
@@ -366,7 +379,7 @@ func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes
 		}
 	}
 	for p, history := range t.ports {
-		if _, middlebox := middleboxes[hop.ServiceID(p>>16)]; !middlebox && !fronts || t.onlyNamesFleets(p) {
+		if _, middlebox := middleboxes[hop.ServiceID(p>>16)]; !middlebox && !virtualIPs || t.onlyNamesFleets(p) {
 			continue
 		}
 		spans := history.spans

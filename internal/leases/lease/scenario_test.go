@@ -99,6 +99,7 @@ func (s *scenario) try(events ...api.Event) (Outcome, *api.Error) {
 	s.must(err)
 	s.must(batch.Check())
 	s.at++
+	defer s.Rebalance()
 	return s.Apply(s.at, batch, s.fixed)
 }
 
@@ -146,7 +147,9 @@ func (s *scenario) snapshot() []byte {
 func (s *scenario) restart() {
 	data := s.snapshot()
 	s.disk.Crash()
+	size := s.PartitionEvents
 	s.Table = NewTable(s.disk, testDir)
+	s.PartitionEvents = size
 	s.must(s.Restore(bytes.NewReader(data)))
 }
 

@@ -319,8 +319,8 @@ func (t *Table) setScope(source string, s *scope) {
 // HasLeasedIn reports whether a source has a record in memory on an address of another's scope. It is for the writer.
 func (t *Table) HasLeasedIn(source, other string) bool {
 	id, s := t.sources.lookup(source), t.scopes[other]
-	for i := range t.store.events {
-		if e := &t.store.events[i]; e.source == id {
+	for e := range t.events {
+		if e.source == id {
 			if from, _ := s.has(e.addr, false); from != hop.Forever {
 				return true
 			}

@@ -53,7 +53,14 @@ type segmentInfo struct {
 	// Packed holds the sorted records until they are in a file.
 	Packed []byte
 	// Squeezed has those that follow Packed in a large cut, in compressed blocks.
-	Squeezed [][]byte `cbor:",omitempty"`
+	Squeezed []squeezed `cbor:",omitempty"`
+}
+
+// A squeezed block has the records of the addresses First to Last, of which either may go on in its neighbour.
+type squeezed struct {
+	_           struct{} `cbor:",toarray"`
+	First, Last address.Address
+	Data        []byte
 }
 
 // A segment is a part of the archive. Only its atomic fields change.
@@ -65,10 +72,6 @@ type segment struct {
 	names atomic.Pointer[claimNames]
 	// damaged is set by whoever fails to read the file.
 	damaged atomic.Bool
-}
-
-func newSegment(cut uint64, horizon hop.Time, packed []byte, squeezed [][]byte) *segment {
-	return &segment{segmentInfo: segmentInfo{cutRange{cut, cut}, horizon, packed, squeezed}}
 }
 
 // readArchive returns the sorted addresses' archived records that may matter from from on.
@@ -149,7 +152,7 @@ func (t *Table) recordsIn(s *segment, wanted func(*block) bool) iter.Seq2[record
 		}
 		var err error
 		if s.Packed != nil {
-			err = s.visitUnwritten(visit)
+			err = s.visitUnwritten(wanted, visit)
 		} else {
 			err = t.readBlocks(s, wanted, visit)
 		}
@@ -164,12 +167,15 @@ func (t *Table) recordsIn(s *segment, wanted func(*block) bool) iter.Seq2[record
 }
 
 // visitUnwritten calls visit with each run of the packed records that are in memory, until it returns false.
-func (s *segment) visitUnwritten(visit func(packed []byte) bool) error {
+func (s *segment) visitUnwritten(wanted func(*block) bool, visit func(packed []byte) bool) error {
 	if !visit(s.Packed) {
 		return nil
 	}
-	for _, block := range s.Squeezed {
-		packed, err := decompressor().DecodeAll(block, make([]byte, 0, blockBytes+maxRecordBytes))
+	for _, b := range s.Squeezed {
+		if !wanted(&block{first: b.First, last: b.Last}) {
+			continue
+		}
+		packed, err := decompressor().DecodeAll(b.Data, make([]byte, 0, blockBytes+maxRecordBytes))
 		if err != nil || !visit(packed) {
 			return err
 		}

@@ -45,9 +45,11 @@ type snapshotHeader struct {
 	Widths                      widths
 	Copied                      copied `cbor:",omitzero"`
 	Readiness                   []statement
+	Stints                      stints `cbor:",omitempty"`
 	Routes                      []routeRecord
 	RouteClaims                 []routeClaim      `cbor:",omitempty"`
-	Tombstones                  []tombstone       `cbor:",omitempty"`
+	Partitions                  []partitionInfo   `cbor:",omitempty"`
+	Cutting                     cutting           `cbor:",omitzero"`
 	Scopes                      map[string][]byte `cbor:",omitempty"`
 	Lags                        []Lag             `cbor:",omitempty"`
 	DoubtedBefore               hop.Time          `cbor:",omitempty"`
@@ -60,18 +62,30 @@ type snapshotHeader struct {
 	Events                      uint32
 }
 
+// partitionInfo is what a snapshot says of a store, before its events.
+type partitionInfo struct {
+	_          struct{} `cbor:",toarray"`
+	First      address.Address
+	Events     uint32
+	CutAt      uint64
+	Tombstones []tombstone
+}
+
 // Snapshot returns a function that writes the table as it is now, and the archive
 // files that belong with it. It copies no events or names, and write may run anywhere, later.
 func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
-	s, names := t.store, &t.services
+	stores, names := t.store.freeze(), &t.services
 	header := snapshotHeader{
 		Version: snapshotVersion, Services: uint32(len(names.archived) - 1), Archived: packHours(names.archived), Freed: names.freed,
 		Epoch: names.epoch, EpochSince: names.since, Unsurveyed: t.unsurveyed, Reclaimed: t.reclaimed, Middleboxes: maps.Clone(t.middleboxes),
 		Sources: t.sources.list, LastSource: t.sources.last, ArchivedSources: maps.Clone(t.sources.archived),
 		Networks: t.networks.list[1:], ArchivedNetworks: maps.Clone(t.networks.archived),
-		Widths: t.widths, Copied: t.copied, Routes: t.routes.records, RouteClaims: t.routes.claims, Readiness: t.readiness.all,
-		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, FirstHorizon: t.firstHorizon, Cuts: t.cuts, Events: uint32(len(s.events)),
-		Tombstones: s.tombstones, Lags: t.doubts.Sources(), DoubtedBefore: t.doubtedBefore, ArchivedRoles: t.archivedRoles, UnsureFrom: t.unsureFrom, RebuiltRoles: t.rebuilt.clone(),
+		Widths: t.widths, Copied: t.copied, Routes: t.routes.records, RouteClaims: t.routes.claims, Readiness: t.readiness.all, Stints: t.stints,
+		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, FirstHorizon: t.firstHorizon, Cuts: t.cuts, Events: uint32(t.store.events),
+		Cutting: t.cutting, Lags: t.doubts.Sources(), DoubtedBefore: t.doubtedBefore, ArchivedRoles: t.archivedRoles, UnsureFrom: t.unsureFrom, RebuiltRoles: t.rebuilt.clone(),
+	}
+	for _, s := range stores {
+		header.Partitions = append(header.Partitions, partitionInfo{First: s.first, Events: uint32(len(s.events)), CutAt: s.cutAt, Tombstones: s.tombstones})
 	}
 	scopes := maps.Clone(t.scopes)
 	pages := make([]*NamePage, header.Services/PageNames+1)
@@ -92,16 +106,17 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 			header.Scopes[source] = s.pack()
 		}
 		_ = WriteSection(out, header)
-		previous, buf := Position(0), make([]byte, 0, binary.MaxVarintLen64+maxRecordBytes)
+		buf := make([]byte, 0, binary.MaxVarintLen64+maxRecordBytes)
 		for id := 1; id <= int(header.Services); id++ {
 			page, k := pages[id/PageNames], id%PageNames
 			_, _ = out.Write(append(binary.AppendUvarint(buf, uint64(len(page.Name(k))<<1|int(bit(page.Leased(k))))), page.Name(k)...))
 		}
-		for i := range s.events {
-			e := &s.events[i]
-			r := s.record(ref(i + 1))
-			_, _ = out.Write(r.append(binary.AppendUvarint(buf, uint64(e.at-previous))))
-			previous = e.at
+		for s, i := range stores.refs {
+			step := s.event(i).at
+			if i > 1 {
+				step -= s.event(i - 1).at
+			}
+			_, _ = out.Write(new(s.record(i)).append(binary.AppendUvarint(buf, uint64(step))))
 		}
 		return out.Flush()
 	}, files
@@ -119,17 +134,21 @@ func (t *Table) Restore(r io.Reader) error {
 		next.unsureFrom = hop.Forever
 	}
 	if err == nil {
-		next.store, err = readStore(in, int(header.Events), &next.dictionary)
-		next.store.tombstones = header.Tombstones
+		err = header.readPartitions(in, &next)
 	}
 	if err != nil {
 		return fmt.Errorf("lease snapshot: %w", err)
 	}
-	for i, followed := range next.store.followed() {
-		if e := &next.store.events[i]; !followed && e.previous != 0 {
-			next.findConflicts(e.addr, next.horizonOf(e.addr))
+	for _, s := range next.store.list {
+		next.listedAfter = max(next.listedAfter, s.changedAt())
+		for i, followed := range s.followed() {
+			if e := &s.events[i]; !followed && e.previous != 0 {
+				next.findConflicts(e.addr, next.horizonOf(e.addr))
+			}
 		}
 	}
+	t.Abandon()
+	next.restores = t.restores + 1
 	t.mu.Lock()
 	t.replace(next)
 	t.mu.Unlock()
@@ -141,8 +160,8 @@ func (h *snapshotHeader) contents(in *bufio.Reader) (contents, error) {
 		widths: h.Widths, copied: h.Copied, routes: newRouteTable(h.Routes, h.RouteClaims), readiness: newReadinessTable(h.Readiness),
 		conflicts: map[address.Address][]conflictSpan{},
 		horizon:   h.Horizon, expired: h.Expired, forgotten: h.Forgotten, firstHorizon: h.FirstHorizon,
-		cuts: h.Cuts, unsurveyed: h.Unsurveyed, reclaimed: h.Reclaimed, scopes: map[string]*scope{}, doubtedBefore: h.DoubtedBefore, archivedRoles: h.ArchivedRoles,
-		rebuilt: h.RebuiltRoles,
+		cuts: h.Cuts, cutting: h.Cutting, unsurveyed: h.Unsurveyed, reclaimed: h.Reclaimed, scopes: map[string]*scope{}, doubtedBefore: h.DoubtedBefore, archivedRoles: h.ArchivedRoles,
+		rebuilt: h.RebuiltRoles, stints: h.Stints,
 	}
 	if h.Version > snapshotVersion {
 		return c, fmt.Errorf("it has format version %d, and this release reads up to version %d", h.Version, snapshotVersion)
@@ -176,6 +195,9 @@ func (h *snapshotHeader) contents(in *bufio.Reader) (contents, error) {
 			return c, fmt.Errorf("archive file %s is out of place", s.name())
 		}
 		c.segments = append(c.segments, &segment{segmentInfo: s})
+	}
+	if last := len(c.segments) - 1; h.Cutting.Packed > 0 && (last < 0 || c.segments[last].Packed == nil) {
+		return c, errors.New("its cut has no records")
 	}
 	return c, nil
 }
@@ -218,8 +240,34 @@ func (h *snapshotHeader) readName(in *bufio.Reader, id int) (naming, error) {
 	return n, err
 }
 
-func readStore(in *bufio.Reader, events int, known *dictionary) (store, error) {
-	s, at := newStore(), Position(0)
+// readPartitions takes the events of releases up to 0.5.1 as one.
+func (h *snapshotHeader) readPartitions(in *bufio.Reader, c *contents) error {
+	if len(h.Partitions) == 0 {
+		h.Partitions = []partitionInfo{{Events: h.Events, CutAt: h.Cuts}}
+	}
+	var list []*store
+	for _, p := range h.Partitions {
+		s, err := readStore(in, p, &c.dictionary)
+		if err != nil {
+			return err
+		}
+		list, c.moves = append(list, s), max(c.moves, p.CutAt)
+	}
+	c.store = newPartitions(list)
+	for i, s := range list {
+		misplaced := func(e event) bool {
+			return e.addr.Compare(s.first) < 0 || i+1 < len(list) && e.addr.Compare(list[i+1].first) >= 0
+		}
+		if i == 0 && s.first != (address.Address{}) || i > 0 && list[i-1].first.Compare(s.first) >= 0 || slices.ContainsFunc(s.events, misplaced) {
+			return fmt.Errorf("partition %d is out of place", i)
+		}
+	}
+	return nil
+}
+
+func readStore(in *bufio.Reader, p partitionInfo, known *dictionary) (*store, error) {
+	s, at, events := newStore(p.First, p.CutAt, 0), Position(0), int(p.Events)
+	s.tombstones = p.Tombstones
 	for i := range events {
 		delta, err := binary.ReadUvarint(in)
 		if err != nil {

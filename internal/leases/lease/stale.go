@@ -3,16 +3,15 @@ package lease
 import (
 	"cmp"
 	"iter"
-	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// A Listing has the fingerprints of the acquires, routes and statements on readiness that are known to be sound in
+// A Resync has the fingerprints of the acquires, routes and statements on readiness that are known to be sound in
 // a restored table. The others are stale: what ended them may have been lost with the old
 // cluster. It is no larger than the table, since nothing settles while one is kept.
-type Listing map[uint64]bool
+type Resync map[uint64]bool
 
 // copyFingerprint tells one source's copies of an acquire from the others'.
 func (r *record) copyFingerprint() uint64 { return mix(r.fingerprint(), uint64(r.source)) }
@@ -41,10 +40,10 @@ func (t *Table) oneOf(names []string) func(sourceID) bool {
 	return func(id sourceID) bool { return ids[id] }
 }
 
-// NewListing begins the wait for some sources to list again. A route that release 0.4.0 or earlier
-// stored names no source, so no listing ends it.
-func (t *Table) NewListing() Listing {
-	listed := Listing{}
+// NewResync begins the wait for some sources to list again. A route that release 0.4.0 or earlier
+// stored names no source, so no resync ends it.
+func (t *Table) NewResync() Resync {
+	listed := Resync{}
 	for _, r := range t.routes.records {
 		if r.Source == unknownSource {
 			listed[r.fingerprint()] = true
@@ -53,9 +52,9 @@ func (t *Table) NewListing() Listing {
 	return listed
 }
 
-// GuessStaleRoutes follows NewListing in the entries of releases up to 0.4.1. They took a route with no source
+// GuessStaleRoutes follows NewResync in the entries of releases up to 0.4.1. They took a route with no source
 // for that of an awaited source that had leased its middlebox, unless its port had a promised route.
-func (t *Table) GuessStaleRoutes(listed Listing, awaited []string) {
+func (t *Table) GuessStaleRoutes(listed Resync, awaited []string) {
 	for r := range t.sourcelessRoutesOf(append([]string{""}, awaited...)...) {
 		if !t.routes.ports[r.Event.port()].promises {
 			delete(listed, r.fingerprint())
@@ -64,14 +63,14 @@ func (t *Table) GuessStaleRoutes(listed Listing, awaited []string) {
 }
 
 // DoubtSourcelessRoutes follows Doubt in those entries, with the same guess.
-func (t *Table) DoubtSourcelessRoutes(listed Listing, source string) {
+func (t *Table) DoubtSourcelessRoutes(listed Resync, source string) {
 	for r := range t.sourcelessRoutesOf(source) {
 		delete(listed, r.fingerprint())
 	}
 }
 
 // List adds the events of a batch that has been applied.
-func (t *Table) List(listed Listing, b *Batch) {
+func (t *Table) List(listed Resync, b *Batch) {
 	for i := range b.Events {
 		switch e := &b.Events[i]; e.Kind {
 		case acquire:
@@ -93,7 +92,7 @@ func (t *Table) List(listed Listing, b *Batch) {
 }
 
 // Strike removes the acquires of a batch that has been applied.
-func (t *Table) Strike(leases Listing, b *Batch) {
+func (t *Table) Strike(leases Resync, b *Batch) {
 	for i := 0; i < len(b.Events) && len(leases) > 0; i++ {
 		if e := &b.Events[i]; e.Kind == acquire {
 			r := t.record(b, e)
@@ -104,8 +103,8 @@ func (t *Table) Strike(leases Listing, b *Batch) {
 
 // EndStale ends a source's stale leases, routes and statements on readiness at end, or as they
 // begin if that is later. It spares the leases that a source that is still awaited has sent too.
-// It returns those that this one has left out, and that hold all the same. The routes that it had replaced need no listing.
-func (t *Table) EndStale(at Position, listed, replaced Listing, source string, awaited []string, end, fixedBefore hop.Time) Listing {
+// It returns those that this one has left out, and that hold all the same. The routes that it had replaced need no resync.
+func (t *Table) EndStale(at Position, listed, replaced Resync, source string, awaited []string, end, fixedBefore hop.Time) Resync {
 	id := t.sources.lookup(source)
 	spared := t.releaseStale(at, listed, id, t.oneOf(awaited), max(end, fixedBefore))
 	if t.Replaying {
@@ -122,13 +121,13 @@ func (t *Table) EndStale(at Position, listed, replaced Listing, source string, a
 // ReleaseAll ends the leases that only one source has sent, at a time that is not yet fixed, or as they
 // begin if that is later. The word of the sources that are gone counts for nothing. It returns how many releases that took.
 func (t *Table) ReleaseAll(at Position, source string, gone []string, end hop.Time) int {
-	id, isGone, before := t.sources.lookup(source), t.oneOf(gone), len(t.store.events)
+	id, isGone, before := t.sources.lookup(source), t.oneOf(gone), t.Extent()
 	t.releaseStale(at, nil, id, func(other sourceID) bool { return other != id && !isGone(other) }, end)
-	return len(t.store.events) - before
+	return t.Extent().events - before.events
 }
 
-// EndListing ends what is stale and names no source, once none is awaited.
-func (t *Table) EndListing(at Position, listed Listing, fixedBefore hop.Time) {
+// EndResync ends what is stale and names no source, once none is awaited.
+func (t *Table) EndResync(at Position, listed Resync, fixedBefore hop.Time) {
 	t.releaseStale(at, listed, unknownSource, func(id sourceID) bool { return id != unknownSource }, fixedBefore)
 	if t.Replaying {
 		t.removeStaleRoutes(listed, fixedBefore)
@@ -137,16 +136,16 @@ func (t *Table) EndListing(at Position, listed Listing, fixedBefore hop.Time) {
 	}
 }
 
-func (t *Table) withdrawStaleRoutes(listed Listing, source sourceID, end hop.Time, doubted func(routeCopy) bool) {
+func (t *Table) withdrawStaleRoutes(listed Resync, source sourceID, end hop.Time, doubted func(routeCopy) bool) {
 	renewals := t.routes.renewals(listed, source)
 	t.withdrawRoutes(end, func(r *routeRecord) bool {
 		return r.Source == source && !listed[r.fingerprint()] && !renewals[r.routeCopy] && doubted(r.routeCopy)
 	})
 }
 
-// renewals returns a source's routes that only say again what its listing says of their time. Each has
+// renewals returns a source's routes that only say again what its resync says of their time. Each has
 // ended the listed event, which withdrawing it would not bring back.
-func (t *routeTable) renewals(listed Listing, source sourceID) map[routeCopy]bool {
+func (t *routeTable) renewals(listed Resync, source sourceID) map[routeCopy]bool {
 	var own []routeCopy
 	for _, r := range t.records {
 		if r.Source == source && source != unknownSource && !r.Withdrawn {
@@ -163,7 +162,7 @@ func (t *routeTable) renewals(listed Listing, source sourceID) map[routeCopy]boo
 		switch {
 		case !listed[c.fingerprint()]:
 			found[c] = said.Event.Route == c.Event.Route && said.Promised == c.Promised && c.Event.Route.Backend != hop.Unattributed
-		case withdrawn || ok && said.Event.Time == c.Event.Time: // The listing gives no one backend.
+		case withdrawn || ok && said.Event.Time == c.Event.Time: // The resync gives no one backend.
 			last[p] = routeCopy{Event: routeEvent{Time: c.Event.Time}}
 		default:
 			last[p] = c
@@ -172,7 +171,7 @@ func (t *routeTable) renewals(listed Listing, source sourceID) map[routeCopy]boo
 	return found
 }
 
-func (t *Table) releaseStale(at Position, listed Listing, source sourceID, others func(sourceID) bool, end hop.Time) Listing {
+func (t *Table) releaseStale(at Position, listed Resync, source sourceID, others func(sourceID) bool, end hop.Time) Resync {
 	return t.releaseUnsound(at, listed, source, others, end, func(copies []record) bool {
 		return sentBy(copies, func(s sourceID) bool { return s == source })
 	})
@@ -180,12 +179,12 @@ func (t *Table) releaseStale(at Position, listed Listing, source sourceID, other
 
 // releaseUnsound ends the doubted acquires at a source's addresses, unless they are listed or others have
 // sent them. It returns those that the source has left out, and that hold all the same.
-func (t *Table) releaseUnsound(at Position, listed Listing, source sourceID, others func(sourceID) bool, end hop.Time, doubted func(copies []record) bool) Listing {
+func (t *Table) releaseUnsound(at Position, listed Resync, source sourceID, others func(sourceID) bool, end hop.Time, doubted func(copies []record) bool) Resync {
 	var lifting []record
-	spared := Listing{}
+	spared := Resync{}
 	t.addEach(func(yield func(record) bool) {
 		lifting = nil
-		for records := range t.recordsWhere(func(e *event) bool { return e.source == source && !e.is(isRelease|isClaim) }) {
+		for records := range t.acquiredBy(source) {
 			releases := t.unsoundAmong(records, listed, spared, source, others, end, doubted)
 			if slices.ContainsFunc(records, func(r record) bool { return r.isRival() }) {
 				lifting = append(lifting, releases...)
@@ -200,7 +199,7 @@ func (t *Table) releaseUnsound(at Position, listed Listing, source sourceID, oth
 }
 
 // unsoundAmong returns releaseUnsound's releases at one address.
-func (t *Table) unsoundAmong(records []record, listed, spared Listing, source sourceID, others func(sourceID) bool, end hop.Time, doubted func([]record) bool) (releases []record) {
+func (t *Table) unsoundAmong(records []record, listed, spared Resync, source sourceID, others func(sourceID) bool, end hop.Time, doubted func([]record) bool) (releases []record) {
 	endsLater := listed != nil && !t.Replaying
 	tenures := appendTenures(make([]tenure, 0, usualEvents), records)
 	sound, made := listed.sound(records, tenures, source, others, end, spared), map[eventKey]bool{}
@@ -232,7 +231,7 @@ func (t *Table) unsoundAmong(records []record, listed, spared Listing, source so
 
 // sound returns, by workload, the tenures that outlast end and are listed or sent by others. A release ends all of its
 // workload's acquires, the sound ones too. It adds to spared those that the source has sent and left out.
-func (l Listing) sound(records []record, tenures []tenure, source sourceID, others func(sourceID) bool, end hop.Time, spared Listing) map[string][]tenure {
+func (l Resync) sound(records []record, tenures []tenure, source sourceID, others func(sourceID) bool, end hop.Time, spared Resync) map[string][]tenure {
 	sound, isOwn := map[string][]tenure{}, func(s sourceID) bool { return s == source }
 	for _, c := range tenures {
 		if r := &records[c.first]; end < c.until && (l[r.fingerprint()] || sentBy(copiesOf(records, c), others)) {
@@ -263,7 +262,7 @@ type listedOwner struct {
 }
 
 // alone returns the tenures that a source's listed acquires would make without those that it has left out.
-func (l Listing) alone(records []record, source sourceID) map[listedOwner][]tenure {
+func (l Resync) alone(records []record, source sourceID) map[listedOwner][]tenure {
 	own := func(r record) bool { return !r.is(isRelease|isClaim) && r.source == source }
 	leftOut := func(r record) bool { return own(r) && !l[r.fingerprint()] }
 	if !slices.ContainsFunc(records, leftOut) {
@@ -280,7 +279,7 @@ func (l Listing) alone(records []record, source sourceID) map[listedOwner][]tenu
 }
 
 // removeStaleRoutes removes each from a time on, or just after its own, as release 0.4.0 did.
-func (t *Table) removeStaleRoutes(listed Listing, end hop.Time) {
+func (t *Table) removeStaleRoutes(listed Resync, end hop.Time) {
 	for _, r := range t.routes.records {
 		p, from := r.Event.port(), max(end, r.From+1)
 		if r.Event.Route.Backend == hop.Unattributed || listed[r.Event.fingerprint()] || t.routes.ports[p].replaced(r.routeCopy, from) {
@@ -294,19 +293,20 @@ func (t *Table) removeStaleRoutes(listed Listing, end hop.Time) {
 }
 
 // Doubt begins the wait for one source to list again in a table that is otherwise sound, and
-// returns the listing. That may be one that is kept already for some awaited sources, or nil. What a
+// returns the resync. That may be one that is kept already for some awaited sources, or nil. What a
 // voucher that is not awaited has sent too is sound, unless that has left it out, or this one's leases were stale already.
-func (t *Table) Doubt(listed Listing, source string, awaited []string, vouchers map[string]Listing) Listing {
+func (t *Table) Doubt(listed Resync, source string, awaited []string, vouchers map[string]Resync) Resync {
 	id, fresh, isAwaited := t.sources.lookup(source), listed == nil, t.oneOf(awaited)
 	if fresh {
-		listed = t.NewListing()
+		listed = t.NewResync()
 	}
 	vouches := func(r *record) bool {
 		leftOut, ok := vouchers[t.sources.name(r.source)]
 		return r.source == unknownSource || ok && !leftOut[r.fingerprint()]
 	}
-	own, others := Listing{}, Listing{}
-	for records := range t.recordsWhere(func(e *event) bool { return (e.source == id || e.source == unknownSource) && !e.is(isClaim) }) {
+	own, others := Resync{}, Resync{}
+	mayBeOwn := func(s sourceID) bool { return s == id || s == unknownSource }
+	for records := range t.recordsAmong(t.sweepFor(false, mayBeOwn), func(e *event) bool { return mayBeOwn(e.source) && !e.is(isClaim) }) {
 		for i := range records {
 			switch r := &records[i]; {
 			case r.is(isRelease | isClaim):
@@ -320,8 +320,14 @@ func (t *Table) Doubt(listed Listing, source string, awaited []string, vouchers 
 				}
 			}
 		}
+		for f := range own {
+			if !others[f] {
+				delete(listed, f)
+			}
+		}
+		clear(own)
+		clear(others)
 	}
-	maps.DeleteFunc(listed, func(f uint64, _ bool) bool { return own[f] && !others[f] })
 	for _, r := range t.routes.records {
 		if r.Source == id {
 			delete(listed, r.fingerprint())
@@ -336,7 +342,7 @@ func (t *Table) Doubt(listed Listing, source string, awaited []string, vouchers 
 }
 
 // Excuse is for a source that will not list after all. It spares the routes that name no source, and may be its own.
-func (t *Table) Excuse(listed Listing, source string) {
+func (t *Table) Excuse(listed Resync, source string) {
 	for r := range t.sourcelessRoutesOf(source) {
 		listed[r.fingerprint()] = true
 	}
@@ -345,8 +351,8 @@ func (t *Table) Excuse(listed Listing, source string) {
 // sourcelessRoutesOf yields the routes that name no source, of the middleboxes that some sources have acquired for.
 func (t *Table) sourcelessRoutesOf(sources ...string) iter.Seq[routeRecord] {
 	among, theirs := t.oneOf(sources), map[hop.ServiceID]bool{}
-	for i := range t.store.events {
-		if e := &t.store.events[i]; e.party.Middlebox() && !e.is(isClaim) && among(e.source) {
+	for e := range t.events {
+		if e.party.Middlebox() && !e.is(isClaim) && among(e.source) {
 			theirs[e.party.Service()] = true
 		}
 	}

@@ -34,10 +34,10 @@ func (s *scenario) wantBackends(want map[int]string) {
 	}
 }
 
-func (s *scenario) isFrontOf(backend string, at int) bool {
+func (s *scenario) isVirtualIPOf(backend string, at int) bool {
 	id, _ := s.Service(backend)
-	return slices.ContainsFunc(s.Routers([]hop.ServiceID{id}), func(front hop.ServiceID) bool {
-		return slices.Contains(s.Backends(front, sec(at), sec(at+1)), id)
+	return slices.ContainsFunc(s.Routers([]hop.ServiceID{id}), func(virtualIP hop.ServiceID) bool {
+		return slices.Contains(s.Backends(virtualIP, sec(at), sec(at+1)), id)
 	})
 }
 
@@ -49,25 +49,25 @@ func TestSourcesThatDisagreeGiveNoRoute(t *testing.T) {
 	s.retire("east", 70)
 	s.restart()
 	s.wantBackends(map[int]string{0: "first", 10: "old", 20: "old", 30: "", 40: "old", 50: "", 60: "", 70: "new"})
-	if !s.isFrontOf("old", 65) || !s.isFrontOf("new", 65) || s.isFrontOf("old", 70) || s.isFrontOf("first", 10) {
+	if !s.isVirtualIPOf("old", 65) || !s.isVirtualIPOf("new", 65) || s.isVirtualIPOf("old", 70) || s.isVirtualIPOf("first", 10) {
 		t.Error("a front must have the backends of all the routes that stand, and no others")
 	}
 }
 
 func TestRoutesThatStandOutliveRetention(t *testing.T) {
 	s := newScenario(t)
-	front := []api.Event{routed(10, "shop.svc", 80, "shop"), routed(10, "shop.svc", 80, "canary")}
-	s.from("east").send(append(front, kept(10, "old"))...)
+	virtualIP := []api.Event{routed(10, "shop.svc", 80, "shop"), routed(10, "shop.svc", 80, "canary")}
+	s.from("east").send(append(virtualIP, kept(10, "old"))...)
 	s.from("west").send(kept(20, "new"), routed(30, "gw", 80, ""))
 	s.age(5*anHour, anHour)
 	s.age(9*anHour, anHour)
 	s.restart()
 	s.wantBackends(map[int]string{9 * anHour: "old"})
-	if !s.isFrontOf("shop", 9*anHour) || !s.isFrontOf("canary", 9*anHour) {
+	if !s.isVirtualIPOf("shop", 9*anHour) || !s.isVirtualIPOf("canary", 9*anHour) {
 		t.Error("the front is forgotten")
 	}
-	s.wantVerdicts(s.from("east").send(front...))
-	s.wantVerdicts(s.from("west").send(front...))
+	s.wantVerdicts(s.from("east").send(virtualIP...))
+	s.wantVerdicts(s.from("west").send(virtualIP...))
 }
 
 // What 0.4.0 stored names no source. It gives no id to one, and any source may repeat it.
@@ -78,9 +78,9 @@ func TestRouteOfAnEarlierReleaseBelongsToWhoeverRepeatsIt(t *testing.T) {
 	if s.Replaying, s.fixed = false, sec(50); len(s.sources.list) > 0 {
 		t.Errorf("the replay has named the sources %v", s.sources.list)
 	}
-	s.EndStale(s.at, Listing{}, nil, "a", nil, sec(50), s.fixed)
+	s.EndStale(s.at, Resync{}, nil, "a", nil, sec(50), s.fixed)
 	s.wantVerdicts(s.from("b").send(routed(10, "gw", 80, "web")))
-	s.EndStale(s.at, Listing{}, nil, "b", nil, sec(60), s.fixed)
+	s.EndStale(s.at, Resync{}, nil, "b", nil, sec(60), s.fixed)
 	s.wantBackends(map[int]string{50: "web", 60: ""})
 
 	s.fixed = sec(80)
@@ -164,9 +164,9 @@ func TestListingEndsEveryBackendOfAFrontBeforeItsNextRoute(t *testing.T) {
 		s.send(kept(10, backend))
 	}
 	s.send(kept(90, "next"))
-	s.EndStale(s.at, Listing{}, nil, s.source, nil, sec(50), sec(50))
+	s.EndStale(s.at, Resync{}, nil, s.source, nil, sec(50), sec(50))
 	for _, backend := range backends {
-		if !s.isFrontOf(backend, 49) || s.isFrontOf(backend, 50) {
+		if !s.isVirtualIPOf(backend, 49) || s.isVirtualIPOf(backend, 50) {
 			t.Errorf("the route to %s does not end at 50 s", backend)
 		}
 	}

@@ -39,10 +39,13 @@ const (
 // A ref is an index in store.events plus one. Zero refers to nothing.
 type ref uint32
 
-// A store holds acquires, releases and revisions of claims in position order. Its events and text are
+// A store holds one partition's acquires, releases and revisions of claims in position order. Its events and text are
 // only ever appended to, so a copy of the store can read those without a lock.
 // Archiving builds a new store.
 type store struct {
+	// first is the least address that it is for, and cutAt what contents.moves was after its events last moved to the archive.
+	first  address.Address
+	cutAt  uint64
 	events []event
 	text   textHeap
 	// textBytes is the size of the events' text, as if none borrowed any.
@@ -60,12 +63,20 @@ type store struct {
 	endingEvents, endingClaims int
 	// tombstones are in position order, with at most one for a source. The slice is replaced, never changed.
 	tombstones []tombstone
+	// writers has those of its acquires and claims. Only the table's writer reads it.
+	writers []writer
 	senders
 }
 
-func newStore() store {
-	s := store{histories: map[address.Address]*history{}}
-	s.reserve(0)
+// A writer is a source of claims, or else of acquires.
+type writer struct {
+	source sourceID
+	claims bool
+}
+
+func newStore(first address.Address, cutAt uint64, events int) *store {
+	s := &store{first: first, cutAt: cutAt, histories: map[address.Address]*history{}}
+	s.reserve(events + events/8)
 	return s
 }
 
@@ -92,9 +103,9 @@ func (s *store) reserve(events int) {
 
 // filter returns a new store with up to the given number of events: those for which keep,
 // which may change its copy of the event, returns true.
-func (s *store) filter(events int, keep func(i int, e *event) bool) store {
+func (s *store) filter(events int, keep func(i int, e *event) bool) *store {
 	room := events + 1 + events/8
-	next := store{events: bulk.Make[event](room), depths: make([]uint8, 0, room), histories: map[address.Address]*history{}}
+	next := &store{first: s.first, events: bulk.Make[event](room), depths: make([]uint8, 0, room), histories: map[address.Address]*history{}}
 	// moved gives the new ref of each event, or of the last one kept before it at its address.
 	moved, used := make([]ref, len(s.events)+1), make([]int, len(s.text.pages))
 	// orphans borrow from an event that leaves.
@@ -124,11 +135,7 @@ func (s *store) filter(events int, keep func(i int, e *event) bool) store {
 		}
 		next.count(moved[i+1])
 	}
-	for _, b := range s.tombstones {
-		if slices.ContainsFunc(next.events, func(e event) bool { return b.covers(&e) }) {
-			next.tombstones = append(next.tombstones, b)
-		}
-	}
+	next.keepTombstones(s.tombstones)
 	next.reserve(0)
 	for a := range s.histories {
 		next.startHistory(next.last(a))
@@ -137,20 +144,35 @@ func (s *store) filter(events int, keep func(i int, e *event) bool) store {
 	return next
 }
 
-// add appends a record, into reserved room.
+// keepTombstones takes those that cover one of its events.
+func (s *store) keepTombstones(all []tombstone) {
+	for _, b := range all {
+		if slices.ContainsFunc(s.events, func(e event) bool { return b.covers(&e) }) {
+			s.tombstones = append(s.tombstones, b)
+		}
+	}
+}
+
+// add appends a record.
 func (s *store) add(r *record, at Position) {
-	newest := s.newestSlot(r.addr)
-	s.addresses += int(bit(*newest == 0))
-	s.events = append(s.events, event{r.fact, at, s.addText(r, *newest), *newest, r.hash()})
+	s.put(event{fact: r.fact, at: at, text: s.addText(r, s.last(r.addr)), hash: r.hash()})
+}
+
+// put appends an event whose text it has.
+func (s *store) put(e event) {
+	s.reserve(1)
+	newest := s.newestSlot(e.addr)
+	e.previous, s.addresses = *newest, s.addresses+int(bit(*newest == 0))
+	s.events = append(s.events, e)
 	*newest = ref(len(s.events))
 	s.index(*newest)
 	s.count(*newest)
-	switch h, started := s.histories[r.addr]; {
+	switch h, started := s.histories[e.addr]; {
 	case !started:
 		s.startHistory(*newest)
 	case h == nil:
 	case h.shifted > maxShifts*len(h.refs):
-		s.histories[r.addr] = nil
+		s.histories[e.addr] = nil
 	default:
 		h.insert(s, *newest)
 	}
@@ -182,6 +204,9 @@ func (s *store) count(i ref) {
 		depth = min(s.depths[e.previous-1]+1, longHistory)
 	}
 	s.depths, s.textBytes = append(s.depths, depth), s.textBytes+e.textBytes()
+	if w := (writer{e.source, e.is(isClaim)}); !e.is(isRelease) && !slices.Contains(s.writers, w) {
+		s.writers = append(s.writers, w)
+	}
 	if s.note(&e.fact); !e.is(isClaim) {
 		s.endingEvents += s.endingAfter(new(s.record(i)), e.previous)
 	}

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -173,4 +174,19 @@ func TestReadersSeeWholeLeasesWhileTheTableGrowsAndArchives(t *testing.T) {
 	}
 	close(stop)
 	readers.Wait()
+}
+
+func TestAReaderCanTellThatItHasMissedChanges(t *testing.T) {
+	s := newScenario(t)
+	s.send(acquired(10, pod, "cart-1"))
+	before, read := s.Listed(), s.at
+	if s.send(released(20, pod, "cart-1")); !s.Listed().Continues(before, read) {
+		t.Error("nothing has left the table yet")
+	}
+	if s.archive(1000); len(s.Changes(nil, read, s.at)) > 0 || s.Listed().Continues(before, read) || !s.Listed().Continues(before, s.at) {
+		t.Errorf("after a cut, it has %+v", s.Listed())
+	}
+	if s.must(s.Restore(bytes.NewReader(s.snapshot()))); s.Listed().Continues(before, s.at) {
+		t.Error("a snapshot went unnoticed")
+	}
 }

@@ -8,7 +8,7 @@ import (
 const (
 	// Pages double from firstPageBytes, which holds the longest record's text, up to 1<<pageBits.
 	firstPageBytes = 4 << 10
-	pageBits       = 18
+	pageBits       = 16
 )
 
 // A textHeap holds the events' names and labels. Its pages never move and are only appended to,

@@ -6,7 +6,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// A tombstone ends all the claims on addresses that a source had sent by a position, as a range tombstone deletes keys.
+// A tombstone ends all the claims in a partition that a source had sent by a position, as a range tombstone deletes keys.
 // It stands for one more revision of each, which reads make as they need it, and which only the archive stores.
 //
 // Invariant: that revision is archived with the one that it follows, and a tombstone goes with the last record that it covers.
@@ -90,27 +90,33 @@ func (s *store) endEvents(b tombstone, yield func([]event) bool) bool {
 // bury ends a source's claims on addresses with a tombstone. It reads them, for the outcome and for what is derived from them.
 // It stores a revision only where another source's doubt gives an address a fixed time of its own.
 func (t *Table) bury(b tombstone, out *Outcome) {
-	own := func(id sourceID) bool { return id == b.Source }
 	if t.doubts != nil {
 		t.reviseEach(func(yield func(record) bool) {
-			for r := range t.store.newestRevisions(own, nil) {
+			for r := range t.newestRevisions(b.Source.is, nil) {
 				if t.unfixed(r.addr, b.Fixed) != b.Fixed && !yield(r.withTerms(r.terms().until(b.Progress).withStartOf(r.terms()))) {
 					return
 				}
 			}
 		}, arrival{at: b.At, fixedBefore: b.Fixed}, out)
 	}
+	for s := range t.sweepFor(true, b.Source.is) {
+		b.At = max(b.At, t.store.resumedAt)
+		t.buryIn(s, b, out)
+	}
+}
+
+func (t *Table) buryIn(s *store, b tombstone, out *Outcome) {
 	needed := false
 	var contested []ref // The newest events of the addresses that may have conflicts.
-	for r := range t.store.newestRevisions(own, nil) {
+	for r := range t.revisionsAmong(slices.Values([]*store{s}), b.Source.is, nil) {
 		if ended, v, news := b.end(r, out); news {
 			if r.party.Middlebox() {
 				t.mu.Lock()
 				t.noteClaimedRole(&r, &ended, &v)
 				t.mu.Unlock()
 			}
-			if needed = true; t.store.mayConflict() {
-				contested = append(contested, t.store.last(r.addr))
+			if needed = true; s.mayConflict() {
+				contested = append(contested, s.last(r.addr))
 			}
 		}
 	}
@@ -118,12 +124,12 @@ func (t *Table) bury(b tombstone, out *Outcome) {
 		return
 	}
 	t.mu.Lock()
-	t.store.tombstones = append(slices.Clip(t.store.tombstones), b)
+	s.tombstones = append(slices.Clip(s.tombstones), b)
 	t.mu.Unlock()
 	t.reviewRoles()
 	slices.Sort(contested)
 	for _, i := range slices.Compact(contested) {
-		if e := t.store.event(i); !t.store.hasOneSource(e) || t.conflicts[e.addr] != nil {
+		if e := s.event(i); !s.hasOneSource(e) || t.conflicts[e.addr] != nil {
 			t.findConflicts(e.addr, b.Fixed)
 		}
 	}

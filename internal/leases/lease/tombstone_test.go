@@ -51,7 +51,7 @@ func TestATombstoneGivesWhatARevisionOfEachClaimWould(t *testing.T) {
 			stored.BeforeScopes = true
 			switch rng.IntN(6) {
 			case 0:
-				progress, records, first := now-rng.IntN(40), buried.Records(), len(buried.store.tombstones) == 0
+				progress, records, first := now-rng.IntN(40), buried.Records(), len(buried.store.list[0].tombstones) == 0
 				if got, want := buried.retire(source, progress), stored.retire(source, progress); !reflect.DeepEqual(got, want) {
 					t.Fatalf("seed %d: at %d the outcome is %+v, want %+v", seed, now, got, want)
 				}
@@ -75,8 +75,8 @@ func TestATombstoneGivesWhatARevisionOfEachClaimWould(t *testing.T) {
 			}
 			wantAlike(t, fmt.Sprintf("seed %d, at %d", seed, now), buried, stored, before, fixed)
 		}
-		if buried.archive(1000); len(buried.store.tombstones) > 0 {
-			t.Fatalf("seed %d: %v outlast the claims that they cover", seed, buried.store.tombstones)
+		if buried.archive(1000); len(buried.store.list[0].tombstones) > 0 {
+			t.Fatalf("seed %d: %v outlast the claims that they cover", seed, buried.store.list[0].tombstones)
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 
 // NoteUnconfirmed adds the acquires and routes from before a time that are new since a size, but for the terms that have run out by another.
 // It returns from when the first of them counts, or hop.Forever.
-func (t *Table) NoteUnconfirmed(unconfirmed Listing, since Extent, before, ranOut hop.Time) hop.Time {
+func (t *Table) NoteUnconfirmed(unconfirmed Resync, since Extent, before, ranOut hop.Time) hop.Time {
 	from := hop.Forever
 	for r := range t.recordsSince(since) {
 		if !r.is(isRelease|isClaim|sighted|recalled) && r.party != 0 && r.time < before && ranOut < r.end() {
@@ -27,11 +27,11 @@ func (t *Table) NoteUnconfirmed(unconfirmed Listing, since Extent, before, ranOu
 	return from
 }
 
-// PutOff spares a source's acquires and routes from a time on that its listing has left out, and with words its last ones on readiness.
+// PutOff spares a source's acquires and routes from a time on that its resync has left out, and with words its last ones on readiness.
 // It returns those that are then unconfirmed, and bounds for their times.
-func (t *Table) PutOff(listed Listing, source string, from hop.Time, words bool) (unconfirmed Listing, first, last hop.Time) {
+func (t *Table) PutOff(listed Resync, source string, from hop.Time, words bool) (unconfirmed Resync, first, last hop.Time) {
 	id := t.sources.lookup(source)
-	unconfirmed, first = Listing{}, hop.Forever
+	unconfirmed, first = Resync{}, hop.Forever
 	putOff := func(fingerprint uint64, at hop.Time) {
 		if !listed[fingerprint] {
 			listed[fingerprint], unconfirmed[fingerprint], first, last = true, true, min(first, at), max(last, at)
@@ -56,9 +56,9 @@ func (t *Table) PutOff(listed Listing, source string, from hop.Time, words bool)
 }
 
 // StillUnconfirmed returns those of a source's that have no release.
-func (t *Table) StillUnconfirmed(unconfirmed Listing, source string) Listing {
-	id, still := t.sources.lookup(source), Listing{}
-	for records := range t.recordsWhere(func(e *event) bool { return e.source == id && !e.is(isRelease|isClaim) }) {
+func (t *Table) StillUnconfirmed(unconfirmed Resync, source string) Resync {
+	id, still := t.sources.lookup(source), Resync{}
+	for records := range t.acquiredBy(id) {
 		releases := slices.DeleteFunc(slices.Clone(records), func(r record) bool { return !r.is(isRelease) })
 		for i := range records {
 			r := &records[i]
@@ -84,8 +84,8 @@ func (t *Table) StillUnconfirmed(unconfirmed Listing, source string) Listing {
 	return still
 }
 
-// WouldEnd reports whether a listing leaves out any of some events of a source that still hold at a time.
-func (t *Table) WouldEnd(listed, events Listing, source string, now hop.Time) bool {
+// WouldEnd reports whether a resync leaves out any of some events of a source that still hold at a time.
+func (t *Table) WouldEnd(listed, events Resync, source string, now hop.Time) bool {
 	if len(events) == 0 {
 		return false
 	}
@@ -103,26 +103,26 @@ func (t *Table) WouldEnd(listed, events Listing, source string, now hop.Time) bo
 	return slices.ContainsFunc(t.routes.records, func(r routeRecord) bool { return lacks(r.fingerprint()) && t.standsUntil(&r) > now })
 }
 
-// Unconfirmable returns, as Unvouched does, those of a source's that hold after a time, and that no other source has sent.
-func (t *Table) Unconfirmable(unconfirmed Listing, source string, after hop.Time) Listing {
-	id, unvouched := t.sources.lookup(source), Listing{}
+// Unconfirmable returns, as Unverified does, those of a source's that hold after a time, and that no other source has sent.
+func (t *Table) Unconfirmable(unconfirmed Resync, source string, after hop.Time) Resync {
+	id, unverified := t.sources.lookup(source), Resync{}
 	isOthers := func(s sourceID) bool { return s != id }
 	for copies := range t.held(after, func(e *event) bool { return e.source == id }) {
 		if r := &copies[0]; unconfirmed[r.fingerprint()] && !sentBy(copies, isOthers) {
-			unvouched[r.fingerprint()], unvouched[r.tenantKey()] = true, true
+			unverified[r.fingerprint()], unverified[r.tenantKey()] = true, true
 		}
 	}
 	for _, r := range t.routes.records {
 		if unconfirmed[r.fingerprint()] && t.standsUntil(&r) > max(after, r.From) {
-			unvouched[r.Event.fingerprint()] = true
+			unverified[r.Event.fingerprint()] = true
 		}
 	}
 	for _, r := range t.routes.records {
 		if isOthers(r.Source) {
-			delete(unvouched, r.Event.fingerprint())
+			delete(unverified, r.Event.fingerprint())
 		}
 	}
-	return unvouched
+	return unverified
 }
 
 // WithoutStartsBefore returns the batch less its acquires and routes from before a time.
@@ -134,7 +134,7 @@ func (b Batch) WithoutStartsBefore(before hop.Time) *Batch {
 }
 
 // EndUnconfirmed ends those of a source's that are not listed, as they begin.
-func (t *Table) EndUnconfirmed(at Position, unconfirmed, listed Listing, source string, fixedBefore hop.Time) {
+func (t *Table) EndUnconfirmed(at Position, unconfirmed, listed Resync, source string, fixedBefore hop.Time) {
 	id, still := t.sources.lookup(source), t.StillUnconfirmed(unconfirmed, source)
 	t.releaseUnsound(at, listed, id, func(sourceID) bool { return false }, fixedBefore, func(copies []record) bool {
 		return still[copies[0].fingerprint()]
@@ -152,8 +152,8 @@ func (t *Table) EndUnconfirmed(at Position, unconfirmed, listed Listing, source 
 	t.readiness.add(ends)
 }
 
-// SpareReadiness lists a source's words on readiness from a time on, or all of them if its listing has none, as release 0.5.1 did.
-func (t *Table) SpareReadiness(listed Listing, source string, from hop.Time) {
+// SpareReadiness lists a source's words on readiness from a time on, or all of them if its resync has none, as release 0.5.1 did.
+func (t *Table) SpareReadiness(listed Resync, source string, from hop.Time) {
 	id := t.sources.lookup(source)
 	spoken := slices.ContainsFunc(t.readiness.all, func(s statement) bool { return s.Source == id && listed[s.fingerprint()] })
 	for _, s := range t.readiness.all {

@@ -50,7 +50,7 @@ func TestAgentRepeatsARunningLeaseAsUntilReleasedAfterTheUpgrade(t *testing.T) {
 	s.archive(5000)
 	s.Expire(sec(4000))
 	for _, name := range s.disk.Files() {
-		s.must(s.disk.Remove(name)) // A large fleet's listing must not read the archive.
+		s.must(s.disk.Remove(name)) // A large fleet's resync must not read the archive.
 	}
 	again := promising(30, pod, "db-1")
 	again.Name, again.Node = "db-0", "node-3"

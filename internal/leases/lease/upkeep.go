@@ -29,7 +29,7 @@ func (c *Chore) File() string { return c.result.name() }
 // NextWrite returns the next write or merge that is due, or nil.
 func (t *Table) NextWrite() *Chore {
 	for _, s := range t.segments {
-		if s.Packed != nil {
+		if s.Packed != nil && s.Last <= t.cuts {
 			return &Chore{table: t, result: s.cutRange, inputs: []*segment{s}}
 		}
 	}

@@ -86,11 +86,14 @@ func nameWeight(names, textBytes int) int64 { return int64(names*nameBytes + 2*t
 
 // Weight returns the table's. It is for the writer.
 func (t *Table) Weight() Weight {
-	routes, readiness, leases := t.routes.weights, t.readiness.weights, int64(len(t.store.events)*leaseBytes+t.store.textBytes)
+	routes, readiness, leases, ending := t.routes.weights, t.readiness.weights, int64(t.store.events*leaseBytes), 0
+	for _, s := range t.store.list {
+		leases, ending = leases+int64(s.textBytes), ending+s.endingEvents+s.endingClaims
+	}
 	names := nameWeight(t.NameCount(), t.services.textBytes)
 	return Weight{
 		All: routes.All + readiness.All + leases, Lasting: routes.Lasting + readiness.Lasting, Names: names,
-		Need: routes.Need + readiness.Need + leases + names + int64(t.store.endingEvents+t.store.endingClaims),
+		Need: routes.Need + readiness.Need + leases + names + int64(ending),
 	}
 }
 
@@ -151,7 +154,8 @@ func (w *weighing) addEvent(e *Event, fixedBefore hop.Time) {
 	case acquire, release:
 		r := t.record(b, e)
 		if _, repeat := repeated(&r, w.walk.appendCopies(nil, &t.store, &r)); !repeat && !e.Archived {
-			w.addLease(&r, t.store.endingAfter(&r, t.store.last(r.addr)))
+			s := t.store.of(r.addr)
+			w.addLease(&r, s.endingAfter(&r, s.last(r.addr)))
 		}
 	case route:
 		r := routeRecord{routeCopy: t.routeCopy(b, e), From: max(e.Time, t.fixedFor(b, e, fixedBefore))}

@@ -38,7 +38,7 @@ func (t *Table) Holders(a address.Address, from, to hop.Time) ([]Holder, error) 
 
 // holdersSince returns holders for all time, of which those from since on are right.
 func (t *Table) holdersSince(a address.Address, since hop.Time) ([]Holder, error) {
-	found, records, err := t.search(a, newest, stretch{from: since, to: hop.Forever, whole: true})
+	found, records, err := t.search(a, newest, interval{from: since, to: hop.Forever, whole: true})
 	if err != nil {
 		return nil, err
 	}
@@ -116,12 +116,14 @@ func (t *Table) NetworksOf(ip netip.Addr, from hop.Time) ([]string, error) {
 		addresses = all.appendSearch(addresses, address.From(address.Network(n), ip))
 	}
 	slices.SortFunc(addresses, address.Address.Compare)
-	records, _, err := t.appendRecords(nil, addresses, newest, stretch{from: from, to: hop.Forever, whole: true})
+	records, forgotten, err := t.appendRecords(nil, addresses, newest, interval{from: from, to: hop.Forever, whole: true})
 	var found []string
-	for i := range records {
-		if id := records[i].addr.Network; !records[i].is(isRelease) && (id == address.Shared || networks[id] != "") {
+	for len(records) > 0 {
+		_, own := recordsOn(records[0].addr, records)
+		if id := own[0].addr.Network; (id == address.Shared || networks[id] != "") && len(remembered(appendOwnerships(nil, own), forgotten)) > 0 {
 			found = append(found, networks[id])
 		}
+		records = records[len(own):]
 	}
 	slices.Sort(found)
 	return slices.Compact(found), err

@@ -112,8 +112,8 @@ func TestNoRequestCostsTheSquareOfItsEvents(t *testing.T) {
 				s.send(fullRequest(func(i int) api.Event { return routed(round*api.MaxEvents+i, "gateway", 80, "checkout") })...)
 			}
 			s.at++
-			s.EndStale(s.at, Listing{}, nil, "a", nil, sec(1e6), sec(1e6))
-			s.EndListing(s.at, Listing{}, sec(1e6))
+			s.EndStale(s.at, Resync{}, nil, "a", nil, sec(1e6), sec(1e6))
+			s.EndResync(s.at, Resync{}, sec(1e6))
 		},
 		"routes to one backend": func(s *scenario) {
 			for round := range 4 {

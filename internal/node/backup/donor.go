@@ -83,7 +83,7 @@ type piece struct {
 
 // A Donor lends a replica's state to backups. The machine gets it in place of its
 // group, so that no file is discarded while a backup may still ask for it. Like a
-// machine, it belongs to the group's lane.
+// machine, it belongs to the group's executor.
 type Donor struct {
 	*replica.Group
 	env       platform.Env
@@ -95,7 +95,7 @@ type Donor struct {
 type loan struct {
 	backup uint64
 	usedAt time.Duration
-	disk   platform.Lane
+	disk   platform.Executor
 	hold   *shard.Hold      // Nil for control, and once the state is written.
 	pinned replica.Snapshot // A flow log's ledger, or the outages.
 	cut    bool
@@ -152,7 +152,7 @@ func (d *Donor) lend(m replica.Machine, backup uint64) (reach reach, err error) 
 		return reach, fmt.Errorf("%w: %d backups are running", replica.ErrOverloaded, maxLoans)
 	}
 	l := &loan{
-		backup: backup, usedAt: d.env.Uptime(), disk: d.env.NewLane("backup"),
+		backup: backup, usedAt: d.env.Uptime(), disk: d.env.NewExecutor("backup"),
 		state: fmt.Sprintf("%s/%016x", ScratchDir, d.env.Random()),
 	}
 	switch m := m.(type) {
@@ -171,7 +171,7 @@ func (d *Donor) lend(m replica.Machine, backup uint64) (reach reach, err error) 
 
 func (d *Donor) watch(l *loan) {
 	if left := l.usedAt + loanTimeout - d.env.Uptime(); left > 0 {
-		d.Lane().After(left, func() { d.watch(l) })
+		d.Executor().After(left, func() { d.watch(l) })
 	} else {
 		d.end(l)
 	}
@@ -189,7 +189,7 @@ func (d *Donor) cut(m replica.Machine, l *loan, at *cut, answer func(any, error)
 	case *flowlog.Machine, *judge.Machine:
 		state, l.pinned = l.pinned, state
 	case *control.Machine:
-		if view := m.View(); view == nil || view.Position < at.Barrier {
+		if view := m.View(); view == nil || view.Position < at.Barrier || m.IsMidEntry() {
 			err = shard.ErrBehind
 		} else if view.Layout.Shards() > at.Shards {
 			err = errors.New("shards have just been added")
@@ -210,7 +210,7 @@ func (d *Donor) cut(m replica.Machine, l *loan, at *cut, answer func(any, error)
 	l.cut, l.files, reply.Files = true, state.Files, state.Files
 	l.disk.Do(func() {
 		err := platform.WriteAtomic(d.env.FS(), l.state, state.Write)
-		d.Lane().Do(l.release)
+		d.Executor().Do(l.release)
 		answer(reply, err)
 	})
 }
@@ -251,7 +251,7 @@ func verifyFile(m replica.Machine, name string) error {
 	return m.(interface{ VerifyFile(string) error }).VerifyFile(name)
 }
 
-// end lets the disk lane finish first, since it may be writing what the hold pins.
+// end lets the disk executor finish first, since it may be writing what the hold pins.
 func (d *Donor) end(l *loan) {
 	if !slices.Contains(d.loans, l) {
 		return
@@ -260,7 +260,7 @@ func (d *Donor) end(l *loan) {
 	d.Discard()
 	l.disk.Do(func() {
 		_ = d.env.FS().Remove(l.state) // If it stays, the next start deletes it.
-		d.Lane().Do(l.release)
+		d.Executor().Do(l.release)
 		l.disk.Close()
 	})
 }

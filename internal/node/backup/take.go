@@ -32,7 +32,7 @@ const (
 
 var errShardBehind = errors.New("a shard is a moment behind the final watermark")
 
-// Cluster is a running cluster, as one of its nodes sees it. Done may run on any lane.
+// Cluster is a running cluster, as one of its nodes sees it. Done may run on any executor.
 type Cluster interface {
 	View() *control.View
 	Shards() int

@@ -12,19 +12,19 @@ import (
 )
 
 const (
-	// A chain keeps keptLinks inputs and their books: the 19 windows that a healthy cluster has yet to make final,
+	// A chain keeps keptLinks inputs and their states: the 19 windows that a healthy cluster has yet to make final,
 	// and some slack. So hours of open windows take no more memory than minutes do.
 	keptLinks = 32
 	smallRows = 50_000
 	// Nearly all flows are counted within countedIn of their time. A window is read at every chance until then,
-	// and after that each time that it has grown olderBy times as old.
-	countedIn, olderBy = 3 * time.Second, 3
+	// and after that each time that it has grown olderBy times as old, or largeOlderBy times if it is large.
+	countedIn, olderBy, largeOlderBy = 3 * time.Second, 3, 9
 )
 
 // A chain is the judge's results from one checkpoint on. Copies may be read, and only what upTo returns may be added to.
 type chain struct {
 	stored *store
-	// first is the link before links, and has the oldest book that is kept.
+	// first is the link before links, and has the oldest state that is kept.
 	first link
 	links []link
 	// ended has, in order, the outages that have ended since the checkpoint.
@@ -33,15 +33,15 @@ type chain struct {
 	exact hop.Window
 	// The chain has skipped the windows [gapFrom, gapTo), or has not read them for long.
 	gapFrom, gapTo hop.Window
-	// skipped means that its books have not seen some of those at all, or not as final though they are.
+	// skipped means that its states have not seen some of those at all, or not as final though they are.
 	skipped         bool
 	asOf, wholeAsOf hop.Time
 }
 
-// A link has the results up to the end of one input.
+// A link has the results up to the end of one input. If the next is large, it keeps its state only while a head pass may go on from there.
 type link struct {
 	reading
-	book                *observe.Book
+	state               *observe.State
 	end, settled, final hop.Window
 	// fixed is the end of the last input that showed paths.
 	fixed hop.Window
@@ -51,14 +51,20 @@ type link struct {
 type reading struct {
 	in             *observe.Input
 	clock, settled hop.Time
+	// large means that it has over aloneRows.
+	large bool
 }
 
-// outdated reports whether an input has changed its finality, or is likely to have changed its counts.
-func (r reading) outdated(view *control.View) bool {
+// outdated reports whether an input has changed its finality, or is likely to have changed its counts. In a hurry its age is no reason.
+func (r reading) outdated(view *control.View, hurried bool) bool {
 	at, end := r.in.At.Start(), r.in.End.Start()
 	settled, final := view.Published()
+	by := hop.Time(olderBy)
+	if r.large {
+		by = largeOlderBy
+	}
 	return r.in.Finality < outage.Final && at < final || r.in.Finality < outage.Settled && at < settled || r.settled <= at && at < view.SettledBefore ||
-		r.filling() || (view.Clock-end)/olderBy >= r.clock-end
+		r.filling() || !hurried && (view.Clock-end)/by >= r.clock-end
 }
 
 // filling reports whether flows were still coming to an input.
@@ -70,9 +76,9 @@ type ending struct {
 	outage.Record
 }
 
-// chainFrom starts a chain at a checkpoint, which has that book.
-func chainFrom(s *store, book *observe.Book) chain {
-	return chain{stored: s, first: link{book: book, end: s.End, settled: s.End, final: s.End, fixed: s.End}, exact: s.End}
+// chainFrom starts a chain at a checkpoint, which has that state.
+func chainFrom(s *store, state *observe.State) chain {
+	return chain{stored: s, first: link{state: state, end: s.End, settled: s.End, final: s.End, fixed: s.End}, exact: s.End}
 }
 
 func (c *chain) tip() link {
@@ -97,7 +103,7 @@ func (c *chain) small() bool {
 // add judges one more input.
 func (c *chain) add(r reading) {
 	in, tip := r.in, c.tip()
-	next := link{r, tip.book.Step(in), in.End, tip.settled, tip.final, tip.fixed}
+	next := link{r, tip.state.Step(in), in.End, tip.settled, tip.final, tip.fixed}
 	if in.Fixed() {
 		next.fixed = in.End
 	}
@@ -107,24 +113,48 @@ func (c *chain) add(r reading) {
 	if in.Finality == outage.Final && tip.final == tip.end {
 		next.final = in.End
 	}
-	for _, r := range next.book.Ended() {
+	for _, r := range next.state.Ended() {
 		r.Final = false // Until it is stored.
 		c.ended = append(c.ended, ending{in.End, r})
 	}
 	if in.Finality == outage.Final && c.exact == tip.end {
 		c.exact, c.first = in.End, next
 	} else if c.links = append(c.links, next); len(c.links) > keptLinks {
-		c.first, c.links = c.links[0], slices.Delete(c.links, 0, 1)
+		oldest := c.links[0]
+		if oldest.state == nil {
+			oldest.state = c.first.state.Step(oldest.in)
+		}
+		c.first, c.links = oldest, slices.Delete(c.links, 0, 1)
+	}
+	if n := len(c.links); n > 2 && c.links[n-2].large && !c.links[n-2].filling() {
+		c.links[n-3].state = nil
 	}
 	c.first.in = nil
 }
 
-// before counts the links before the first that must be read again. The newest always must.
+// before counts the links that a pass may keep: up to the last with a state before the first that must be read again. The newest always must.
 func (c *chain) before(again func(reading) bool) int {
-	if i := slices.IndexFunc(c.links, func(l link) bool { return again(l.reading) }); i >= 0 {
-		return i
+	n := slices.IndexFunc(c.links, func(l link) bool { return again(l.reading) })
+	if n < 0 {
+		n = max(0, len(c.links)-1)
 	}
-	return max(0, len(c.links)-1)
+	for n > 0 && c.links[n-1].state == nil {
+		n--
+	}
+	return n
+}
+
+// headFrom returns the first window that a head pass would read.
+func (c *chain) headFrom() hop.Window {
+	if n := c.before(reading.filling); n > 0 {
+		return c.links[n-1].end
+	}
+	return c.first.end
+}
+
+// large reports whether some input is.
+func (c *chain) large() bool {
+	return c != nil && slices.ContainsFunc(c.links, func(l link) bool { return l.large })
 }
 
 // upTo returns a chain with only the first so many links, which may be added to.
@@ -148,12 +178,12 @@ func (c chain) over(s *store) chain {
 	return c
 }
 
-// skipTo has a chain with no links go on from a later window. It keeps its book, however old:
+// skipTo has a chain with no links go on from a later window. It keeps its state, however old:
 // open windows show no path by themselves, and only good calls may end an outage.
 func (c *chain) skipTo(w hop.Window, view *control.View) {
 	c.first.end, c.skipped = w, true
 	c.giveUpBeforeLinks(view)
-	for _, r := range c.first.book.Ongoing() {
+	for _, r := range c.first.state.Ongoing() {
 		c.gapFrom = min(c.gapFrom, r.Since)
 	}
 }
@@ -179,12 +209,15 @@ func (c *chain) view(start hop.Window, serial uint64) *View {
 		AsOf: c.asOf, WholeAsOf: c.wholeAsOf, Settled: tip.settled, Final: tip.final, Based: c.stored.End,
 		Start: start, Dropped: c.stored.Dropped, GapFrom: c.gapFrom, GapTo: c.gapTo, Skipped: c.skipped, Serial: serial,
 	}}
-	if c.shownBy(c.exact) > 0 {
+	for _, l := range c.links {
+		v.Rows = max(v.Rows, l.in.Rows())
+	}
+	if v.Withheld, v.Lost = tip.state.Gaps(); c.shownBy(c.exact) > 0 {
 		v.Unsaved = c.ended[0].shown - 1
 	}
 	for i := range c.ended {
 		v.recent = append(v.recent, c.ended[i].Record)
 	}
-	v.recent = append(v.recent, tip.book.Ongoing()...)
+	v.recent = append(v.recent, tip.state.Ongoing()...)
 	return v
 }

@@ -30,7 +30,7 @@ type viewReply struct {
 	Recent  []outage.Record `cbor:",omitempty"`
 }
 
-// A copier gets views from another node. It belongs to the quick lane.
+// A copier gets views from another node. It belongs to the quick executor.
 type copier struct {
 	// volumes are the same on every replica, so they outlast a change of source.
 	volumes []*volume
@@ -72,7 +72,7 @@ func (s *Stage) copy(need Need) {
 				s.copy(need)
 				return
 			}
-			if r.Header.Serial != c.last.Serial {
+			if s.standby.copiedAt.Store(int64(s.env.Uptime())); r.Header.Serial != c.last.Serial {
 				c.last.recent = r.Recent
 			}
 			c.last.header, c.last.volumes = r.Header, c.volumes[:len(c.volumes)-len(after(c.volumes, r.Header.Based))]

@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"math"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -35,14 +36,17 @@ const (
 	// A whole pass that has taken slowPass lets the head go first. In a backlog it then works for one part in
 	// finalShare of the time at final windows, which it reads once, and for one in openShare at others.
 	slowPass, finalShare, openShare = time.Second, 2, 4
-	// A pass gives the lane up after longestTurn.
+	// A pass gives the executor up after longestTurn.
 	longestTurn = 200 * time.Millisecond
 	// After a backlog has kept whole passes from the present for behindAfter, views go on without them.
 	behindAfter = 30 * time.Second
+	// The shards' counts are about shardLag old.
+	shardLag = 500 * time.Millisecond
 	// leastRest keeps questions that need more than the shards have from spinning. It doubles with each failure, up to longestRetry.
 	leastRest, longestRetry = 20 * time.Millisecond, time.Second
 	// A checkpoint is logged each saveEvery, which bounds what a restart reads again, and sooner if it is awaited.
 	saveEvery = time.Minute
+	noTime    = time.Duration(math.MaxInt64 / 2)
 )
 
 // A pacer keeps the runner within its share of a core. Its times are uptimes.
@@ -57,6 +61,8 @@ type pacer struct {
 	lastInputs          int
 	// sparing means that there is no memory for a second set of inputs.
 	sparing bool
+	// hurried means that passes over large windows take so long that they must not read one again only for its age.
+	hurried bool
 
 	// Counts may be changing until busyUntil, and questions coming until askedUntil.
 	busyUntil, askedUntil time.Duration
@@ -65,6 +71,8 @@ type pacer struct {
 	stirred, moved, asked bool
 	flows                 uint64
 	settled, final        hop.Time
+	// Owed says that no pass deeper than the head has begun since a watermark moved.
+	owed bool
 
 	savedAt, saveRestUntil time.Duration
 }
@@ -81,7 +89,7 @@ func (p *pacer) observe(now time.Duration, view *control.View, asked bool) {
 	settled, final := view.Published()
 	moved := settled != p.settled || final != p.final
 	p.stirred, p.asked = p.stirred || moved || now < p.busyUntil, p.asked || asked || moved && p.lastInputs <= keptLinks
-	p.moved = p.moved || moved
+	p.moved, p.owed = p.moved || moved, p.owed || moved
 	if p.settled, p.final = settled, final; asked {
 		p.askedUntil = now + wholeEvery
 	}
@@ -93,11 +101,14 @@ func (p *pacer) prompt() bool { return min(p.lastTook[0], p.lastTook[1]) < slowP
 // wholeAt returns when a whole pass may next begin.
 func (p *pacer) wholeAt(shown *chain) time.Duration {
 	at := p.spentUntil
-	if complete := shown != nil && shown.whole(); complete && p.moved && p.prompt() && !p.sparing {
+	switch complete := shown != nil && shown.whole(); {
+	case complete && shown.large() && shown.gapTo == 0 && shown.wholeAsOf != 0:
+		return noTime // Recent passes keep it whole, and this would hold them up.
+	case complete && p.moved && p.prompt() && !p.sparing:
 		at = 0
-	} else if !complete && p.stirred {
+	case !complete && p.stirred:
 		at = min(at, p.reachedAt[whole]+wholeEvery)
-	} else if complete && p.sparing {
+	case complete && p.sparing:
 		at += share * p.lastTook[0]
 	}
 	return max(at, p.restUntil[whole])
@@ -110,7 +121,8 @@ func (p *pacer) next(now time.Duration, passes [depths]*pass, shown *chain) (_ d
 		since := now - p.reachedAt[d]
 		return since >= wholeEvery || since >= by && (shown == nil || now < max(p.busyUntil, p.askedUntil))
 	}
-	idle, current := passes == [depths]*pass{}, passes[whole]
+	shared := !shown.large() // Otherwise the head has its own turns.
+	idle, current := passes[recent] == nil && passes[whole] == nil && (passes[head] == nil || !shared), passes[whole]
 	// If a question can wait for a pass, few are needed until one comes.
 	every := max(wholeEvery, time.Duration(p.lastInputs)*restPerInput)
 	at, takes := p.wait(now, current, shown)
@@ -126,13 +138,14 @@ func (p *pacer) next(now time.Duration, passes [depths]*pass, shown *chain) (_ d
 	switch {
 	case idle && !wanted:
 		return whole, false
-	case shown != nil && takes > worthWaiting && now < p.askedUntil && rested(head) && now >= p.reachedAt[head]+overdue-headEvery:
+	case shared && shown != nil && takes > worthWaiting && now < p.askedUntil && rested(head) && now >= p.reachedAt[head]+overdue-headEvery:
 		return head, true
 	case idle && now >= p.wholeAt(shown), current != nil && current.took < slowPass && rested(whole):
 		return whole, true
-	case passes[head] != nil, rested(head) && behind(head, headEvery):
+	case shared && (passes[head] != nil || rested(head) && behind(head, headEvery)):
 		return head, true
-	case passes[recent] != nil:
+	// A small cluster's answers are stale while it trails a watermark, so it may not rest then, though its node is starved.
+	case passes[recent] != nil, idle && p.owed && shown != nil && !p.sparing && shown.small():
 		return recent, true
 	case shown != nil && rested(recent) && (current == nil || now >= p.reachedAt[whole]+behindAfter):
 		if tip := shown.tip(); behind(recent, countedIn) || shown.whole() && (tip.settled < p.settled.Window() || tip.final < p.final.Window()) {
@@ -140,6 +153,11 @@ func (p *pacer) next(now time.Duration, passes [depths]*pass, shown *chain) (_ d
 		}
 	}
 	return whole, current != nil && rested(whole)
+}
+
+// headIsDue is for large windows, whose head has its own turns.
+func (p *pacer) headIsDue(now time.Duration, current *pass) bool {
+	return current != nil || now >= p.restUntil[head] && (now < max(p.busyUntil, p.askedUntil) || now >= p.reachedAt[head]+wholeEvery)
 }
 
 // wait guesses when the next whole pass will begin, and how long it will take.
@@ -152,7 +170,7 @@ func (p *pacer) wait(now time.Duration, current *pass, shown *chain) (at, takes 
 }
 
 func (p *pacer) began(now time.Duration) {
-	p.beganAt, p.stirred, p.moved, p.asked = now, false, false, false
+	p.beganAt, p.stirred, p.moved, p.asked, p.owed = now, false, false, false, false
 }
 
 // paused follows a read that has not taken a whole pass to the present.
@@ -182,6 +200,16 @@ func (p *pacer) finished(d depth, now time.Duration, pass *pass) {
 	p.restUntil[head] = now + min(share*cost, longestHeadRest)
 	if d >= recent {
 		p.restUntil[recent] = now + min(max(share*cost, leastRest), longestRecentRest)
+	}
+	if pass.large() { // Such a pass is old when it ends. The next head may have two windows, and should end before the view is overdue.
+		each := pass.took / time.Duration(max(1, pass.inputs))
+		p.restUntil[head] = min(p.restUntil[head], now+overdue-shardLag-3*each)
+		if d >= recent {
+			p.restUntil[head], p.restUntil[recent] = now, p.restUntil[recent]-min(pass.took, longestRecentRest)
+		}
+	}
+	if d >= recent {
+		p.hurried = pass.large() && pass.took > longestRecentRest*2/3
 	}
 	if d < whole {
 		return

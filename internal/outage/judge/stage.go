@@ -1,6 +1,7 @@
 package judge
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,10 @@ const (
 	worthWaiting, longestWait, waitAgainAfter = 300 * time.Millisecond, 750 * time.Millisecond, 2 * time.Second
 	// Once a view is that old, as after a lull, it is nearly stale. A question then waits for the newest windows at least.
 	overdue = 3 * time.Second
+	// Windows of over aloneRows take a judge most of a core and gigabytes, so followers leave them to the leader. They copy its view every
+	// checkAfter at least. If it has given none for helpAfter, or only one that is helpFor old, they judge for helpFor. One that is just slow they can't help.
+	aloneRows                      = 500_000
+	checkAfter, helpAfter, helpFor = 5 * time.Second, 30 * time.Second, 5 * time.Minute
 )
 
 // Cluster is the rest of the cluster, as one node sees it. Its methods are safe from any goroutine.
@@ -49,15 +54,17 @@ type Role struct {
 type Stage struct {
 	env     platform.Env
 	cluster Cluster
-	// The judge works on lane, so that quick is always free to keep time and to copy.
-	lane, quick platform.Lane
-	// wanted says that somebody has asked for a newer view, and woken that the lane has a turn coming.
+	// The judge is run on executor and works on the workers, so that quick is always free to keep time and to copy.
+	executor, quick platform.Executor
+	workers         [lanes]platform.Executor
+	// wanted says that somebody has asked for a newer view, and woken that the executor has a turn coming.
 	wanted, woken atomic.Bool
 	wholePasses   atomic.Uint64
 
-	// These belong to lane. The runner is nil unless this node judges.
+	// These belong to executor. The runner is nil unless this node judges.
 	runner             *runner
 	alarmAt, awayUntil time.Duration
+	standby            standby
 
 	copier copier
 	hold   hold
@@ -70,6 +77,37 @@ type Stage struct {
 	waiters []*waiter
 	// A whole pass is expected to begin by passAt and to take passTakes. Nobody waits before waitFrom.
 	passAt, passTakes, waitFrom time.Duration
+}
+
+// A standby is a follower's choice between judging and copying the leader's views.
+type standby struct {
+	// rows is aloneRows, but in tests.
+	rows int
+	// since is when it began to copy, or 0.
+	since, helpUntil time.Duration
+	// copiedAt is the uptime of the last reply. Any executor may set it.
+	copiedAt atomic.Int64
+}
+
+// standsBy reports whether a node that does not lead leaves the judging to one that does.
+func (s *Stage) standsBy(role Role, now time.Duration) bool {
+	b, v := &s.standby, s.Latest()
+	if role.Machine != nil && role.Machine.leading.Load() { // A lead that a stall has cost often comes back in seconds.
+		b.helpUntil = now + helpAfter
+	}
+	if v == nil || v.Rows <= b.rows || !role.Led || now < b.helpUntil {
+		b.since = 0
+		return false
+	}
+	b.since = cmp.Or(b.since, now)
+	switch quiet := now - max(b.since, time.Duration(b.copiedAt.Load())); {
+	case quiet > helpAfter, min(now-b.since, time.Duration(s.cluster.Clock()-v.AsOf)) > helpFor:
+		b.since, b.helpUntil = 0, now+helpFor
+		return false
+	case quiet > checkAfter:
+		s.seek(Need{AsOf: s.cluster.Clock().Add(-checkAfter)})
+	}
+	return true
 }
 
 type waiter struct {
@@ -88,7 +126,11 @@ func (w *waiter) takes(v *View) bool {
 
 // New returns a stage that has yet to start.
 func New(env platform.Env, cluster Cluster) *Stage {
-	return &Stage{env: env, cluster: cluster, lane: env.NewLane("outages"), quick: env.NewLane("outage-views"), target: replica.AnyReplica}
+	return &Stage{
+		env: env, cluster: cluster, executor: env.NewExecutor("outages"), quick: env.NewExecutor("outage-views"),
+		workers: [lanes]platform.Executor{env.NewExecutor("outages-head"), env.NewExecutor("outages-deep")},
+		target:  replica.AnyReplica, standby: standby{rows: aloneRows},
+	}
 }
 
 // Start must come once the cluster's methods work.
@@ -99,7 +141,10 @@ func (s *Stage) Start() {
 
 // Close stops the stage.
 func (s *Stage) Close() {
-	s.lane.Close()
+	s.executor.Close()
+	for _, w := range s.workers {
+		w.Close()
+	}
 	s.quick.Close()
 	s.release(func(*waiter) bool { return true })
 }
@@ -112,7 +157,7 @@ func (s *Stage) Latest() *View {
 }
 
 // Outages passes a view that meets the need or is as new as the shards, if one comes within a short wait. Otherwise it passes the latest, or nil.
-// Done is called once, on any lane, and must not block.
+// Done is called once, on any executor, and must not block.
 func (s *Stage) Outages(need Need, done func(*View)) {
 	now, clock, w := s.env.Uptime(), s.cluster.Clock(), &waiter{need: need, after: s.wholePasses.Load(), done: done}
 	s.mu.Lock()
@@ -122,7 +167,9 @@ func (s *Stage) Outages(need Need, done func(*View)) {
 	if !soon && view != nil && view.AsOf < min(need.AsOf, clock.Add(-overdue)) {
 		w.old = view
 	}
-	waits := !satisfied && now >= s.waitFrom && (soon || w.old != nil)
+	// Very large windows are judged without pause, and a pass outlasts any wait.
+	ceaseless := view != nil && view.Rows > s.standby.rows && (own || now-time.Duration(s.standby.copiedAt.Load()) < tickEvery)
+	waits := !satisfied && !ceaseless && now >= s.waitFrom && (soon || w.old != nil)
 	if waits {
 		s.waiters = append(s.waiters, w)
 	}
@@ -215,26 +262,27 @@ func (s *Stage) forecast(passAt, passTakes time.Duration) {
 
 func (s *Stage) wake() {
 	if s.woken.CompareAndSwap(false, true) {
-		s.lane.Do(s.turn)
+		s.executor.Do(s.review)
 	}
 }
 
-// turn has the node judge if it has a replica, or if no node has. Until its first whole pass, the leader's views are better than its own.
-func (s *Stage) turn() {
+// review has the node judge if it has a replica, or if no node has. Until its first whole pass, the leader's views are better than its own.
+func (s *Stage) review() {
 	s.woken.Store(false)
 	role, now := s.cluster.Role(), s.env.Uptime()
 	if r := s.runner; r != nil && r.dear() && s.env.Memory().Short() {
 		s.env.Log().Warn("memory is short, so this node stops judging outages for a while")
 		s.awayUntil = now + giveWayFor
 	}
+	standsBy := s.standsBy(role, now)
 	switch {
-	case role.Machine == nil && !role.Missing, now < s.awayUntil:
+	case role.Machine == nil && !role.Missing, now < s.awayUntil, standsBy:
 		s.runner = nil
 	case s.runner == nil || s.runner.machine != role.Machine:
 		s.runner = &runner{Stage: s, pacer: newPacer(now), machine: role.Machine, newest: new(store), trunk: chainFrom(new(store), nil)}
 	}
 	r, own, target := s.runner, s.runner, replica.AnyReplica
-	if r != nil && role.Led && r.machine != nil && !r.machine.leading.Load() && (r.shown == nil || r.shown.wholeAsOf == 0) {
+	if standsBy || r != nil && role.Led && r.machine != nil && !r.machine.leading.Load() && (r.shown == nil || r.shown.wholeAsOf == 0) {
 		own, target = nil, replica.Leader
 	}
 	s.mu.Lock()

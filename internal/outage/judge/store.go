@@ -23,7 +23,7 @@ const maxRows = 1 << 20
 
 // A store is the group's state. It is immutable.
 type store struct {
-	// ID is that of the last checkpoint, and Book is the packed observe.Book after the final windows before End.
+	// ID is that of the last checkpoint, and Book is the packed observe.State after the final windows before End.
 	ID   uint64
 	End  hop.Window
 	Book []byte
@@ -80,8 +80,8 @@ type checkpoint struct {
 }
 
 // next returns the checkpoint that follows s.
-func (s *store) next(id uint64, end hop.Window, book []byte, ended []outage.Record, expired hop.Window) checkpoint {
-	c := checkpoint{ID: id, After: s.ID, End: end, Book: book, Expired: expired, Dropped: s.Dropped}
+func (s *store) next(id uint64, end hop.Window, state []byte, ended []outage.Record, expired hop.Window) checkpoint {
+	c := checkpoint{ID: id, After: s.ID, End: end, Book: state, Expired: expired, Dropped: s.Dropped}
 	if len(ended) > 0 {
 		c.Ended = newVolume(end, ended)
 	}

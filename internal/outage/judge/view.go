@@ -2,7 +2,8 @@
 //
 // One replicated group stores the results of the final windows. Its leader logs them, and no replica works anything out
 // as it applies an entry, so nodes agree on a final outage whatever their release or their floating point. Each node with
-// a replica judges the later windows by itself, and the other nodes copy a View from one of those.
+// a replica judges the later windows by itself, and the other nodes copy a View from one of those. Where windows are very
+// large, only the leader judges for as long as it keeps up.
 package judge
 
 import (
@@ -12,6 +13,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/outage"
+	"github.com/leasemap/leasemap/internal/outage/observe"
 )
 
 // A View has every outage within retention: the final ones from the store, and the rest from the
@@ -45,6 +47,11 @@ type header struct {
 	Prompt bool
 	// Reopened means that windows which had shown paths were judged as open again, while a returning source's leases are applied to them.
 	Reopened bool
+	// Rows is the most that one of its windows has.
+	Rows int `cbor:",omitempty"`
+	// Lost has the stretches that were rolled up before they could be judged apart. Withheld has what was judged as open, and may be an outage.
+	Lost     [][2]hop.Window    `cbor:",omitempty"`
+	Withheld []observe.Withheld `cbor:",omitempty"`
 	// Trouble says why the judge's last attempt failed, or is empty.
 	Trouble string
 	// Serial names the recent records.
@@ -75,7 +82,12 @@ func (v *View) satisfies(need Need) bool {
 // Lacks reports whether outages may be missing from the windows [from, to), however new the view is: they are
 // in a backlog, or their records were deleted to bound the store.
 func (v *View) Lacks(from, to hop.Window) bool {
-	return v == nil || max(from, v.Start) < min(to, v.Dropped) || v.InBacklog(from, to)
+	return v == nil || max(from, v.Start) < min(to, v.Dropped) || v.InBacklog(from, to) || v.HasLost(from, to)
+}
+
+// HasLost reports whether some of the windows [from, to) can never be judged.
+func (v *View) HasLost(from, to hop.Window) bool {
+	return slices.ContainsFunc(v.Lost, func(lost [2]hop.Window) bool { return max(from, v.Start, lost[0]) < min(to, lost[1]) })
 }
 
 // InBacklog reports whether some of the windows [from, to) are in the gap.

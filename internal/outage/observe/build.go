@@ -2,6 +2,7 @@ package observe
 
 import (
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 	"strings"
@@ -20,66 +21,78 @@ const dnsPort, scanned = 53, unfollowedPort
 // Relays that fail at over maxRefusedPorts of a middlebox in one window are a scan, and one path.
 const maxRefusedPorts = 16
 
+// builders lend the next their lists.
+var builders = sync.Pool{New: func() any { return new(builder) }}
+
 // A builder makes one input. Until it finishes, its rows have service ids for indexes.
 type builder struct {
 	*Input
 	*router
-	facts *facts
-	vias  map[collapse.Via]index
-	// These test who holds an address as the window begins, and as it ends.
-	heldAtStart, holding func() func(hop.ServiceID) bool
-	lostAddress          hop.PerService[bool]
+	// The input gets copies of these.
+	rows        []row
+	hits        []hit
+	order       []uint32
+	paths       []intendedPath
+	facts       *facts
+	vias        map[collapse.Via]index
+	lostAddress hop.PerService[bool]
 	// byPort means that the window has relays by port, and portless that it has some whose own rows lack one. Earlier releases stored only those.
 	byPort, portless bool
 	// sends and receives have the services that are at those ends of a flow, and relays each middlebox's callees, with whether it reached them.
 	sends, receives hop.PerService[bool]
 	// reaches has the services with a flow that got through.
 	reaches hop.PerService[bool]
-	relays  map[[2]hop.ServiceID]bool
+	// logs has the middleboxes whose logs have lines.
+	logs   hop.PerService[bool]
+	relays map[[2]hop.ServiceID]bool
 	// ports has those at which each middlebox has called another, and entered those at which it got in.
 	ports, entered map[[2]hop.ServiceID][]uint16
 	// refusedPorts counts, for each such pair, the ports with no route at which every flow failed.
 	refusedPorts map[[2]hop.ServiceID]int
 	// dialled counts the flows of each proxy that has no route, by the service that they were to reach. It leaves out lookups.
 	dialled map[hop.ServiceID]map[hop.ServiceID]int64
-	// beyond has, for such a proxy, the course of its flows that ended at a front. It is empty if they have several.
-	beyond   map[hop.ServiceID]course
+	// beyond has, for such a proxy, the intended path of its flows that ended at a virtual IP. It is empty if they have several.
+	beyond   map[hop.ServiceID]intendedPath
 	doorways map[hop.ServiceID]*doorway
+	// onward has the rows [from, to) of a path's first caller.
+	onward map[collapse.Path][2]int
 }
 
 // build fills in an input from the shards' rows. It reports whether some middlebox may have had calls, and has made no flow.
 func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
-	if len(windows) == 0 {
+	if in.directory = (directory{f.table, f.view.Regions}); len(windows) == 0 {
 		return false
 	}
 	b := &builder{
 		Input: in, router: newRouter(f.table, in.At, in.End), facts: f, vias: map[collapse.Via]index{"": 0},
 		relays: map[[2]hop.ServiceID]bool{}, refusedPorts: map[[2]hop.ServiceID]int{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{}, doorways: map[hop.ServiceID]*doorway{},
-		ports: map[[2]hop.ServiceID][]uint16{}, entered: map[[2]hop.ServiceID][]uint16{}, beyond: map[hop.ServiceID]course{},
-		heldAtStart: sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.At.Start()) }),
-		holding:     sync.OnceValue(func() func(hop.ServiceID) bool { return f.table.Holding(in.End.Start() - 1) }),
+		ports: map[[2]hop.ServiceID][]uint16{}, entered: map[[2]hop.ServiceID][]uint16{}, beyond: map[hop.ServiceID]intendedPath{}, onward: map[collapse.Path][2]int{},
 	}
-	rows := 0
+	spare, rows := builders.Get().(*builder), 0
+	b.rows, b.hits, b.order, b.paths = spare.rows[:0], spare.hits[:0], spare.order, spare.paths
 	for _, w := range windows {
-		rows += len(w.Rows)
 		b.survey(w)
+		b.addHits(w)
+		rows += len(w.Rows)
 	}
-	in.rows = make([]row, 0, rows)
+	if cap(b.rows) < rows {
+		b.rows = make([]row, 0, 2*rows)
+	}
 	for _, w := range windows {
-		courses := make([]*course, len(w.Paths))
+		b.paths = append(b.paths[:0], make([]intendedPath, len(w.Paths))...)
 		for _, r := range w.Rows {
-			if p := &w.Paths[r.Path]; !p.Parked && r.Flows > 0 {
-				if courses[r.Path] == nil {
-					c := b.course(p)
-					courses[r.Path] = &c
+			if p, c := &w.Paths[r.Path], &b.paths[r.Path]; !p.Parked && r.Flows > 0 && !p.Kind.ByIP() {
+				if c.boxes == nil && c.ends == nil {
+					*c = b.intendedPath(p)
 				}
-				b.add(p, courses[r.Path], r.Caller, outage.Count{Calls: r.Flows, Bad: r.Failed})
+				b.add(p, c, r.Caller, outage.Count{Calls: r.Flows, Bad: r.Failed})
 			}
 		}
 	}
-	silentBox = slices.ContainsFunc(in.rows, func(r row) bool { return r.signal == entries && !*b.sends.At(hop.ServiceID(r.caller)) }) ||
+	silentBox = slices.ContainsFunc(b.rows, func(r row) bool { return r.signal == entries && !*b.sends.At(hop.ServiceID(r.caller)) }) ||
 		slices.ContainsFunc(in.Stops, func(s stop) bool { return !s.BoxSends })
 	b.finish()
+	builders.Put(&builder{rows: b.rows, hits: b.hits, order: b.order, paths: b.paths})
 	return silentBox
 }
 
@@ -93,6 +106,7 @@ func (b *builder) survey(w shard.WindowRows) {
 		if r.Caller.Middlebox() && (p.Kind == hop.Relayed || p.Kind == hop.Flow && p.Entry.KeepsPort()) {
 			b.notePort(caller, p, r.Failed < r.Flows)
 		}
+		b.noteLogged(p)
 		if b.byPort = b.byPort || p.Kind == hop.Relayed; p.Kind != hop.Flow {
 			continue
 		}
@@ -115,8 +129,14 @@ func (b *builder) survey(w shard.WindowRows) {
 	}
 }
 
+func (b *builder) noteLogged(p *collapse.Path) {
+	if p.Kind == hop.Request && p.Via != "" && !p.Target.Grade().IsSampled() {
+		*b.logs.At(p.Via.At(0)) = true
+	}
+}
+
 func (b *builder) notePort(box hop.ServiceID, p *collapse.Path, entered bool) {
-	if c := b.course(p); len(c.boxes) > 0 && p.Port != dnsPort {
+	if c := b.intendedPath(p); len(c.boxes) > 0 && p.Port != dnsPort {
 		pair := [2]hop.ServiceID{box, c.boxes[0]}
 		if addPort(b.ports, pair, c.port); entered {
 			addPort(b.entered, pair, c.port)
@@ -139,23 +159,23 @@ func (b *builder) noteDialled(proxy hop.ServiceID, p *collapse.Path, flows int64
 			delete(b.dialled[proxy], s)
 		}
 	}
-	c := b.course(p)
+	c := b.intendedPath(p)
 	for _, s := range c.dialled() {
 		add(s, flows)
 	}
-	if p.Kind == hop.Relayed && flows > 0 { // Its port may show a front that lacks the role.
+	if p.Kind == hop.Relayed && flows > 0 { // Its port may show a virtual IP that lacks the role.
 		add(p.Callee, -flows)
 	}
-	if c.front == 0 {
+	if c.virtualIP == 0 {
 		return
 	}
-	if other, has := b.beyond[proxy]; has && (other.front != c.front || !slices.Equal(other.boxes, c.boxes) || !slices.Equal(other.ends, c.ends)) {
-		c = course{}
+	if other, has := b.beyond[proxy]; has && (other.virtualIP != c.virtualIP || !slices.Equal(other.boxes, c.boxes) || !slices.Equal(other.ends, c.ends)) {
+		c = intendedPath{}
 	}
 	b.beyond[proxy] = c
 }
 
-func (b *builder) add(p *collapse.Path, c *course, caller hop.Party, n outage.Count) {
+func (b *builder) add(p *collapse.Path, c *intendedPath, caller hop.Party, n outage.Count) {
 	switch p.Kind {
 	case hop.Flow:
 		b.addFlows(p, c, caller, n)
@@ -179,12 +199,12 @@ func (b *builder) add(p *collapse.Path, c *course, caller hop.Party, n outage.Co
 		b.addServed(p)
 	case hop.Unserved:
 		b.Unserved = append(b.Unserved, unserved{Upstream: upstream{Box: b.name(p.Callee), ID: []byte(p.Target)}, Caller: b.name(caller.Service()), Relay: caller.Middlebox(), Errors: n.Calls})
-	case hop.Undirected, hop.Translated:
+	case hop.Undirected, hop.Translated, hop.FailedAt, hop.ErredAt:
 	}
 }
 
-// entersFromAfar reports whether another region's caller takes a course into one of this region's middleboxes, which has routes.
-func (b *builder) entersFromAfar(caller hop.ServiceID, c *course) bool {
+// entersFromAfar reports whether another region's caller takes an intended path into one of this region's middleboxes, which has routes.
+func (b *builder) entersFromAfar(caller hop.ServiceID, c *intendedPath) bool {
 	own := b.facts.view.Regions.Name
 	return own != "" && len(c.boxes) > 0 && b.routed[c.boxes[0]] && b.name(c.boxes[0]).Region == own && !slices.Contains([]string{own, api.UnknownRegion}, b.name(caller).Region)
 }
@@ -236,60 +256,89 @@ func (b *builder) portOfRelay(box, backend hop.ServiceID, port uint16) uint16 {
 }
 
 // addFlows counts flows for the service that they dialled, and for each that they were to go on to.
-func (b *builder) addFlows(p *collapse.Path, c *course, caller hop.Party, n outage.Count) {
+func (b *builder) addFlows(p *collapse.Path, c *intendedPath, caller hop.Party, n outage.Count) {
 	if n.Calls == 0 {
 		return
 	}
 	for _, service := range c.dialled() {
 		port, _ := b.portAt(service, p.Entry.Service(), p.Port)
 		r := b.pathRow(service, caller, port, n)
-		if c.front != 0 { // Its route says that the port should answer.
-			r.port, r.behind = 0, index(c.front)+1
+		if c.virtualIP != 0 { // Its route says that the port should answer.
+			r.port, r.behind = 0, index(c.virtualIP)+1
 		}
-		if b.rows = append(b.rows, r); r.port != 0 && n.Bad < n.Calls && p.Entry.KeepsPort() {
+		if b.rows = append(b.rows, r); r.port != 0 && n.Bad < n.Calls && p.Entry.KeepsPort() && !c.answered {
 			b.rows = append(b.rows, row{service: r.service, caller: r.service, signal: answered, port: r.port})
 		}
 	}
+	c.answered = c.answered || n.Bad < n.Calls
+	switch {
 	// The calls of a gateway with no route are followed no further, so it stands for its own callers.
-	if (!caller.Middlebox() || caller.Role() == hop.Gateway && !b.routed[caller.Service()]) && len(c.boxes) > 0 {
+	case (!caller.Middlebox() || caller.Role() == hop.Gateway && !b.routed[caller.Service()]) && len(c.boxes) > 0:
 		b.addOnward(p, c, caller.Service(), n)
-	} else if len(c.boxes) > 0 { // A port's refusals may be few of a middlebox's calls, and all of the service's beyond it.
+	case len(c.boxes) > 0: // A port's refusals may be few of a middlebox's calls, and all of the service's beyond it.
 		b.addRefusals(p, c, c.ends, row{Count: n, caller: index(caller.Service()), relay: true})
+	case c.virtualIP != 0:
+		for _, branch := range b.branches(c, p.Port) {
+			b.addRefusals(p, &branch, branch.ends, row{Count: n, caller: index(caller.Service()), relay: caller.Middlebox()})
+		}
 	}
 }
 
-// addByPort moves some flows from the row that has no port. Those to a port with a route were rejected by a front that lacks the role.
-func (b *builder) addByPort(p *collapse.Path, c *course, caller hop.Party, n outage.Count) {
+// addByPort moves some flows from the row that has no port. Those to a port with a route were rejected by a virtual IP that lacks the role.
+func (b *builder) addByPort(p *collapse.Path, c *intendedPath, caller hop.Party, n outage.Count) {
 	port := *p
 	port.Port = cmp.Or(p.Port, scanned)
 	b.rows = append(b.rows, b.pathRow(p.Callee, caller, 0, outage.Count{Calls: -n.Calls, Bad: -n.Bad}))
 	b.addFlows(&port, c, caller, n)
 }
 
-// completed returns a course whose last proxy has called only a front, or a service and that one's front, as far as it then goes.
-func (b *builder) completed(c *course, accepted bool) *course {
+// completed returns an intended path whose last proxy has called only a virtual IP, or a service and that one's virtual IP, as far as it then goes.
+func (b *builder) completed(c *intendedPath, accepted bool) *intendedPath {
 	last := c.boxes[len(c.boxes)-1]
 	all, on, lost := b.dialled[last], b.beyond[last], len(c.ends) == 0 && accepted
-	if on.front != 0 && len(all) == len(on.dialled()) && (lost || slices.Equal(c.ends, []hop.ServiceID{on.front})) {
-		return &course{c.front, slices.Concat(c.boxes, on.boxes), on.ends, c.port}
+	if on.virtualIP != 0 && len(all) == len(on.dialled()) && (lost || slices.Equal(c.ends, []hop.ServiceID{on.virtualIP})) {
+		return &intendedPath{virtualIP: c.virtualIP, boxes: slices.Concat(c.boxes, on.boxes), ends: on.ends, port: c.port}
 	}
 	if lost && len(all) == 1 {
 		if only := slices.Collect(maps.Keys(all)); b.middleboxes.Role(only[0]) == hop.Plain {
-			return &course{c.front, c.boxes, only, c.port}
+			return &intendedPath{virtualIP: c.virtualIP, boxes: c.boxes, ends: only, port: c.port}
 		}
 	}
 	return c
 }
 
 // addOnward counts a caller's flows into a middlebox for the relays that carry them on, and for the service at their end.
-func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n outage.Count) {
+// Where there is no proxy on the way, all callers that get in have like rows, so the first one's are copied.
+func (b *builder) addOnward(p *collapse.Path, c *intendedPath, caller hop.ServiceID, n outage.Count) {
+	if n.Bad >= n.Calls {
+		b.followOnward(p, c, caller, n)
+		return
+	}
+	first, known := b.onward[*p]
+	if !known {
+		from := len(b.rows)
+		if b.followOnward(p, c, caller, n); !slices.ContainsFunc(c.boxes, b.table.HasBeenProxy) {
+			b.onward[*p] = [2]int{from, len(b.rows)}
+		}
+	}
+	for _, r := range b.rows[first[0]:first[1]] {
+		if r.signal == entries {
+			r.behind, r.Calls = index(caller), n.Calls-n.Bad
+		} else {
+			r.caller, r.Count = index(caller), n
+		}
+		b.rows = append(b.rows, r)
+	}
+}
+
+func (b *builder) followOnward(p *collapse.Path, c *intendedPath, caller hop.ServiceID, n outage.Count) {
 	c = b.completed(c, n.Bad < n.Calls)
 	last := c.boxes[len(c.boxes)-1]
 	ends := c.ends
 	if reached := func(end hop.ServiceID) bool { return b.relays[[2]hop.ServiceID{last, end}] }; len(ends) > 1 && slices.ContainsFunc(ends, reached) {
-		ends = slices.DeleteFunc(slices.Clone(ends), func(end hop.ServiceID) bool { return !reached(end) }) // Any of a front's backends will do.
+		ends = slices.DeleteFunc(slices.Clone(ends), func(end hop.ServiceID) bool { return !reached(end) }) // Any of a virtual IP's backends will do.
 	}
-	var legs []leg
+	var relayHops []relayHop
 	port, entered := c.port, true // A middlebox that gets no call has not stopped relaying.
 	for i, box := range c.boxes {
 		next, beyond := ends, []hop.ServiceID(nil)
@@ -297,6 +346,7 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 			next, beyond = c.boxes[i+1:i+2], slices.Concat(c.boxes[i+2:], c.ends)
 		}
 		var ports []uint16
+		way := b.via(c.boxes)
 		next = b.landings(box, next)
 		for _, to := range next {
 			ports = b.portsOnward(box, port, to, beyond)
@@ -304,17 +354,17 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 			for k := 0; k < len(ports) && n.Bad < n.Calls && (tried || entered); k++ {
 				r := row{
 					Count: outage.Count{Calls: n.Calls - n.Bad}, signal: entries, service: index(to), caller: index(box), relay: true,
-					relayPort: b.portOfRelay(box, to, ports[k]), behind: index(caller), via: b.via(c.boxes),
+					relayPort: b.portOfRelay(box, to, ports[k]), behind: index(caller), via: way,
 				}
 				if i+1 < len(c.boxes) {
 					r.port, r.via = uint16(i+1), b.via(slices.Concat(c.boxes, ends))
-					legs = append(legs, leg{From: b.name(box), To: b.name(to), Port: r.relayPort, Stops: i + 1})
+					relayHops = append(relayHops, relayHop{From: b.name(box), To: b.name(to), Port: r.relayPort, Stops: i + 1})
 				}
 				b.rows = append(b.rows, r)
 			}
 		}
 		if b.table.HasBeenProxy(box) {
-			b.addLoose(p, c, i, legs, entered, caller, n)
+			b.addLoose(p, c, i, relayHops, entered, caller, n)
 		}
 		if port = 0; len(ports) == 1 {
 			port = ports[0]
@@ -327,11 +377,11 @@ func (b *builder) addOnward(p *collapse.Path, c *course, caller hop.ServiceID, n
 	b.addRefusals(p, c, ends, row{Count: n, caller: index(caller)})
 }
 
-// addRefusals counts a caller's flows into a course's first middlebox for the services at its end.
-func (b *builder) addRefusals(p *collapse.Path, c *course, ends []hop.ServiceID, r row) {
+// addRefusals counts a caller's flows into an intended path's first middlebox for the services at its end.
+func (b *builder) addRefusals(p *collapse.Path, c *intendedPath, ends []hop.ServiceID, r row) {
 	for _, end := range ends {
 		if end != hop.Unattributed && p.Kind != hop.Witness && !b.isOwnPort(p) {
-			r.signal, r.service, r.via, r.behind = refusals, index(end), b.via(c.boxes), index(cmp.Or(c.front, c.boxes[0]))+1
+			r.signal, r.service, r.via, r.behind = refusals, index(end), b.via(c.boxes), index(cmp.Or(c.virtualIP, c.boxes[0]))+1
 			b.rows = append(b.rows, r)
 		}
 	}
@@ -390,12 +440,12 @@ func (b *builder) portsOnward(box hop.ServiceID, port uint16, next hop.ServiceID
 	})
 }
 
-// addLoose notes where a course's i'th middlebox, which is a proxy, sent a caller's flows, or that the window does not show it. Legs are those up to its own.
-func (b *builder) addLoose(p *collapse.Path, c *course, i int, legs []leg, entered bool, caller hop.ServiceID, n outage.Count) {
+// addLoose notes where an intended path's i'th middlebox, which is a proxy, sent a caller's flows, or that the window does not show it. Relay hops are those up to its own.
+func (b *builder) addLoose(p *collapse.Path, c *intendedPath, i int, relayHops []relayHop, entered bool, caller hop.ServiceID, n outage.Count) {
 	box, onward := c.boxes[i], slices.Concat(c.boxes[i+1:], c.ends)
-	d := door{Entry: b.name(c.boxes[0]), Port: c.port, Via: b.viaName(collapse.NewVia(c.boxes[:i+1]...))}
-	anyPort := door{Entry: d.Entry, Port: unfollowedPort, Via: d.Via}
-	if c.front != 0 { // The calls that got through are seen at the proxy's own port.
+	d := endpoint{Entry: b.name(c.boxes[0]), Port: c.port, Via: b.viaName(collapse.NewVia(c.boxes[:i+1]...))}
+	anyPort := endpoint{Entry: d.Entry, Port: unfollowedPort, Via: d.Via}
+	if c.virtualIP != 0 { // The calls that got through are seen at the proxy's own port.
 		d = anyPort
 	}
 	switch lost := len(onward) == 0 || onward[0] == hop.Unattributed; {
@@ -411,30 +461,30 @@ func (b *builder) addLoose(p *collapse.Path, c *course, i int, legs []leg, enter
 		}
 		b.Stops = append(b.Stops, stop{
 			Dialled: dialled, OwnPort: b.isOwnPort(p), Door: d, Box: b.name(box), BoxSends: *b.sends.At(box), Entered: entered,
-			Caller: b.name(caller), At: b.name(p.Entry.Service()).Service, Count: n, Legs: legs,
+			Caller: b.name(caller), At: b.name(p.Entry.Service()).Service, Count: n, Legs: relayHops,
 		})
 	case !lost && len(c.ends) <= 1 && n.Bad < n.Calls && b.relays[[2]hop.ServiceID{box, onward[0]}]:
 		end := onward[len(onward)-1] // It may be a gateway, whose port has no route.
 		if end == hop.Unattributed || len(c.ends) == 0 && b.table.HasBeenProxy(end) {
 			return
 		}
-		w := way{Door: d, Backend: b.name(end)}
-		if i+1 < len(c.boxes) && len(legs) > 0 {
-			w.By = detour{Leg: legs[len(legs)-1], Via: b.viaName(collapse.NewVia(c.boxes[:i+len(onward)]...))}
+		w := backendPath{Door: d, Backend: b.name(end)}
+		if i+1 < len(c.boxes) && len(relayHops) > 0 {
+			w.By = detour{Leg: relayHops[len(relayHops)-1], Via: b.viaName(collapse.NewVia(c.boxes[:i+len(onward)]...))}
 		}
 		if len(b.Ways) == 0 || b.Ways[len(b.Ways)-1] != w {
-			b.Ways = append(b.Ways, way{Door: anyPort, Backend: w.Backend, By: w.By}, w)
+			b.Ways = append(b.Ways, backendPath{Door: anyPort, Backend: w.Backend, By: w.By}, w)
 		}
 	}
 }
 
-// addReleased gives to a service that has no address left the failed flows to those that it last held. Those to
-// what any other has given up come with every redeploy, so they count as calls to a port that never answered.
+// addReleased gives to a service the failed flows to the addresses that it last held. If it has others, such flows come with every
+// redeploy, so they also count as calls to a port of nobody's that never answered.
 func (b *builder) addReleased(p *collapse.Path, caller hop.Party, failed int64) {
 	port, n := cmp.Or(p.Port, scanned), outage.Count{Calls: failed, Bad: failed}
 	r, nobody := b.pathRow(p.Callee, caller, port, n), b.nobodyAfter(p.Callee)
-	if r.released = true; b.hasAddress(p.Callee) && (b.At.Start() < b.table.Horizon() || b.heldAtStart()(p.Callee) && b.holding()(p.Callee)) {
-		r = b.pathRow(nobody, caller, scanned, n)
+	if r.released = true; b.hasAddress(p.Callee) && (b.At.Start() < b.table.Horizon() || b.facts.holds(p.Callee, b.At.Start()) && b.facts.holds(p.Callee, b.End.Start()-1)) {
+		b.rows = append(b.rows, b.pathRow(nobody, caller, scanned, n))
 	} else {
 		*b.lostAddress.At(p.Callee) = true
 	}
@@ -455,12 +505,21 @@ func (b *builder) nobodyAfter(s hop.ServiceID) hop.ServiceID {
 
 // hasAddress reports whether a service held one as the window ended.
 func (b *builder) hasAddress(s hop.ServiceID) bool {
-	return s == hop.Unattributed || *b.receives.At(s) || *b.sends.At(s) || b.holding()(s)
+	return !b.isIdle(s) || b.facts.holds(s, b.End.Start()-1)
+}
+
+func (b *builder) isIdle(s hop.ServiceID) bool {
+	return s != hop.Unattributed && !b.receives.Get(s) && !b.sends.Get(s)
 }
 
 // addRequests counts requests for their backend, and as good ones for the middlebox that took them.
 func (b *builder) addRequests(p *collapse.Path, caller hop.Party, n outage.Count) {
 	r := row{Count: n, signal: requests, service: index(p.Callee), caller: index(caller.Service()), relay: caller.Middlebox(), via: b.viaIndex(p.Via)}
+	grade := p.Target.Grade()
+	if grade.IsSampled() && r.relay && *b.logs.At(caller.Service()) { // Its log has these, by their clients.
+		return
+	}
+	r.port = uint16(grade) + 1
 	ends := b.backends(p.Callee, p.Port)
 	if len(ends) == 0 {
 		b.rows = append(b.rows, r)
@@ -474,7 +533,7 @@ func (b *builder) addRequests(p *collapse.Path, caller hop.Party, n outage.Count
 	}
 }
 
-// addServed notes a backend of an upstream. A front stands for the one service that all its ports lead to.
+// addServed notes a backend of an upstream. A virtual IP stands for the one service that all its ports lead to.
 func (b *builder) addServed(p *collapse.Path) {
 	backend, box := p.Callee, hop.Unattributed
 	if p.Via != "" {
@@ -509,74 +568,98 @@ func (b *builder) viaName(v collapse.Via) string {
 
 // finish turns ids into indexes, and sorts the rows.
 func (b *builder) finish() {
-	places := b.listParties()
+	places, counts := b.listParties()
+	b.starts = make([]struct{ rows, hits uint32 }, len(b.parties)+1)
+	b.finishHits(places)
 	viaPlaces := make([]index, len(b.vias))
 	names := map[collapse.Via]string{}
 	for v := range b.vias {
 		names[v] = b.viaName(v)
 	}
 	b.Input.vias = slices.Compact(slices.Sorted(maps.Values(names)))
+	for _, via := range b.Input.vias {
+		b.viaKeys = append(b.viaKeys, outage.ViaKey(via))
+	}
 	for v, i := range b.vias {
 		at, _ := slices.BinarySearch(b.Input.vias, names[v])
 		viaPlaces[i] = index(at)
 	}
-	for i := range b.rows {
-		r := &b.rows[i]
-		r.eachParty(func(s *index) { *s = *places.At(hop.ServiceID(*s)) })
-		r.via = viaPlaces[r.via]
-	}
-	b.rows = sortAndSum(b.rows, len(b.parties))
-	b.rows = slices.Clone(slices.DeleteFunc(b.rows, func(r row) bool { return r.Calls <= 0 && r.signal != answered }))
+	b.packRows(places, viaPlaces, counts)
 	b.sort()
 }
 
-// eachParty passes on the row's indexes of parties.
-func (r *row) eachParty(use func(*index)) {
-	use(&r.service)
-	use(&r.caller)
-	switch {
-	case r.signal == entries:
-		use(&r.behind)
-	case r.behind > 0:
-		r.behind--
-		use(&r.behind)
-		r.behind++
+// partyBehind returns the service that a row has in behind, and what is added to that.
+func (r *row) partyBehind() (_ hop.ServiceID, plus index, has bool) {
+	if r.signal == entries {
+		return hop.ServiceID(r.behind), 0, true
 	}
+	return hop.ServiceID(r.behind - 1), 1, r.behind > 0
 }
 
-// listParties lists the services that the rows name, and returns their places.
-func (b *builder) listParties() *hop.PerService[index] {
-	var seen hop.PerService[bool]
+// listParties lists the services that the rows name. It returns their places, and after each place that party's count of rows.
+func (b *builder) listParties() (places *hop.PerService[index], counts []uint32) {
+	var seen hop.PerService[uint32] // One more than its rows.
 	var ids []hop.ServiceID
-	note := func(s hop.ServiceID) {
-		if at := seen.At(s); !*at {
-			*at, ids = true, append(ids, s)
+	note := func(s hop.ServiceID) *uint32 {
+		n := seen.At(s)
+		if *n == 0 {
+			*n, ids = 1, append(ids, s)
 		}
+		return n
 	}
 	for i := range b.rows {
-		b.rows[i].eachParty(func(s *index) { note(hop.ServiceID(*s)) })
+		r := &b.rows[i]
+		*note(hop.ServiceID(r.service))++
+		note(hop.ServiceID(r.caller))
+		if s, _, has := r.partyBehind(); has {
+			note(s)
+		}
 	}
 	if len(b.Stops)+len(b.Unserved) > 0 { // Any service may be the one that those were meant for.
 		for s := range hop.ServiceID(b.facts.names.Len()) {
-			if b.hasAddress(s) {
+			if !b.isIdle(s) {
 				note(s)
 			}
 		}
+		f, at := &facts{view: b.facts.view, table: b.table, names: b.facts.names, ranges: b.facts.ranges}, b.At
+		b.idle = func(s hop.ServiceID) party { return f.partyIn(s, at, true) }
 	}
 	all := make([]party, len(ids))
 	for i, s := range ids {
-		p := b.facts.party(s)
-		p.Unready, _ = b.table.UnreadyIn(s, b.At)
-		p.NoAddress, p.Sends = p.Service != api.Unattributed && (*b.lostAddress.At(s) || !b.hasAddress(s)), *b.sends.At(s)
-		p.Reaches = *b.reaches.At(s)
+		p := b.facts.partyIn(s, b.At, b.isIdle(s))
+		p.NoAddress, p.Sends = p.Service != api.Unattributed && *b.lostAddress.At(s), *b.sends.At(s)
+		p.Reaches, p.Logs = *b.reaches.At(s), *b.logs.At(s)
 		all[i] = p
 	}
-	byName := func(p, q party) int { return p.compare(q.Name) }
-	b.parties = slices.CompactFunc(slices.SortedFunc(slices.Values(all), byName), func(p, q party) bool { return p.Name == q.Name })
-	places := new(hop.PerService[index])
-	for i, s := range ids {
-		at, _ := slices.BinarySearchFunc(b.parties, all[i], byName)
-		*places.At(s) = index(at)
+	// Most names differ in their first bytes, which are here at hand.
+	type place struct {
+		first, second uint64
+		i             int
 	}
-	return places
+	order := make([]place, len(all))
+	for i := range all {
+		var first [16]byte
+		copy(first[:], all[i].Service)
+		order[i] = place{binary.BigEndian.Uint64(first[:]), binary.BigEndian.Uint64(first[8:]), i}
+	}
+	slices.SortFunc(order, func(a, b place) int {
+		switch {
+		case a.first != b.first:
+			return cmp.Compare(a.first, b.first)
+		case a.second != b.second:
+			return cmp.Compare(a.second, b.second)
+		}
+		return all[a.i].compare(all[b.i].Name)
+	})
+	places, counts = new(hop.PerService[index]), make([]uint32, len(all)+1)
+	b.parties, b.partyKeys = make([]party, 0, len(all)), make([]outage.PathKey, 0, len(all))
+	for n, at := range order {
+		i := at.i
+		if n == 0 || all[order[n-1].i].Name != all[i].Name {
+			b.parties, b.partyKeys = append(b.parties, all[i]), append(b.partyKeys, outage.CallerKey(all[i].Service, all[i].Region))
+		}
+		*places.At(ids[i]) = index(len(b.parties) - 1)
+		counts[len(b.parties)] += seen.Get(ids[i]) - 1
+	}
+	return places, counts
 }

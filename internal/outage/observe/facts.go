@@ -24,8 +24,18 @@ type facts struct {
 	notices []control.Notice
 	watched []control.Span
 	ranges  func() map[hop.ServiceID]bool
-	// namesakes has each name's services of all regions. It is nil until it is needed.
-	namesakes map[string][]hop.ServiceID
+	// namesakes has each name's services of all regions. It and holding are nil until they are needed.
+	namesakes     map[string][]hop.ServiceID
+	namesakesByID hop.PerService[[]hop.ServiceID]
+	holding       func(hop.ServiceID, hop.Time) bool
+}
+
+// holds reports whether a service has an address at a time.
+func (f *facts) holds(s hop.ServiceID, at hop.Time) bool {
+	if f.holding == nil {
+		f.holding = f.table.Holding()
+	}
+	return f.holding(s, at)
 }
 
 func newFacts(view *control.View, table *lease.Table, names lease.Names, from, to hop.Window) *facts {
@@ -46,6 +56,15 @@ func (f *facts) party(s hop.ServiceID) party {
 		p.Region, p.Service = f.view.Regions.Locate(p.Service)
 	}
 	p.Many = p.Service == api.Unattributed || kubename.IsNode(p.Service) || f.ranges()[s]
+	p.SlowAfter = f.view.Settings.SlowAfter.Of(p.Service)
+	return p
+}
+
+// partyIn is party, with what the leases say of a window.
+func (f *facts) partyIn(s hop.ServiceID, at hop.Window, idle bool) party {
+	p := f.party(s)
+	p.Unready, _ = f.table.UnreadyIn(s, at)
+	p.Idle = idle && p.Service != api.Unattributed
 	return p
 }
 
@@ -63,10 +82,16 @@ func (f *facts) named(service string) []hop.ServiceID {
 
 // namesakesOf returns a service, and those of its name in other regions.
 func (f *facts) namesakesOf(s hop.ServiceID) []hop.ServiceID {
-	if _, name := f.view.Regions.Locate(f.names.Name(s)); name != "" && name != api.Unattributed && slices.Contains(f.named(name), s) {
-		return f.named(name)
+	known := f.namesakesByID.At(s)
+	if *known != nil {
+		return *known
 	}
-	return []hop.ServiceID{s}
+	if _, name := f.view.Regions.Locate(f.names.Name(s)); name != "" && name != api.Unattributed && slices.Contains(f.named(name), s) {
+		*known = f.named(name)
+	} else {
+		*known = []hop.ServiceID{s}
+	}
+	return *known
 }
 
 // watch returns which sources were missing in a window.

@@ -15,8 +15,12 @@ type Leases interface {
 	Backends(s hop.ServiceID, from, to hop.Time) []hop.ServiceID
 	UnreadyIn(s hop.ServiceID, w hop.Window) (unready bool, until hop.Window)
 	HasBeenProxy(s hop.ServiceID) bool
-	Holding(at hop.Time) func(hop.ServiceID) bool
+	Holding() func(hop.ServiceID, hop.Time) bool
 	Horizon() hop.Time
+	Service(name string) (hop.ServiceID, bool)
+	Workloads(s hop.ServiceID, from hop.Time) []lease.Workload
+	Deploys(s hop.ServiceID) []lease.Deploy
+	Spread() (nodes, zones bool)
 }
 
 // Names has those of the ids below Len.
@@ -29,7 +33,7 @@ type Names interface {
 // If it has no rows, it lasts until end.
 func NewInput(rows shard.WindowRows, end hop.Window, leases Leases, names Names, regions control.Regions) *Input {
 	in := &Input{At: rows.At, End: end, Finality: outage.Final, judged: outage.Final}
-	if len(rows.Rows) > 0 {
+	if in.directory = (directory{leases, regions}); len(rows.Rows) > 0 {
 		noRanges := func() map[hop.ServiceID]bool { return nil }
 		build(in, &facts{view: &control.View{Regions: regions}, table: leases, names: names, ranges: noRanges}, []shard.WindowRows{rows})
 	}

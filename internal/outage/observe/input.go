@@ -1,12 +1,11 @@
 package observe
 
 import (
-	"cmp"
-	"errors"
-	"slices"
+	"encoding/binary"
 	"sort"
+	"strings"
+	"sync"
 
-	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/outage"
@@ -19,7 +18,10 @@ type Name struct {
 }
 
 func (n Name) compare(m Name) int {
-	return cmp.Or(cmp.Compare(n.Service, m.Service), cmp.Compare(n.Region, m.Region))
+	if by := strings.Compare(n.Service, m.Service); by != 0 {
+		return by
+	}
+	return strings.Compare(n.Region, m.Region)
 }
 
 // A party is a service with its facts of one window. Sends means that it made some flow, and Reaches that one got through.
@@ -27,9 +29,14 @@ type party struct {
 	_ struct{} `cbor:",toarray"`
 	Name
 	Many, Unready, NoAddress, Sends, Reaches bool
+	SlowAfter                                hop.Bar
+	// Logs means that it is a middlebox whose own log has passed a request on. It made any other errors itself.
+	Logs bool
+	// Idle means that no flow shows it to have an address, and that the leases have yet to be asked. That is dear, and seldom matters.
+	Idle bool
 }
 
-// A signal says what a row counts. Stored data has these numbers.
+// A signal says what a row counts.
 type signal uint8
 
 const (
@@ -53,6 +60,7 @@ type row struct {
 	// behind is the caller of some entries, whose path is in via. For other rows it is where bad calls were rejected, plus one.
 	behind index
 	// The port of entries into a middlebox's relay to another is how many stops of via are their path. The rest lie beyond.
+	// That of requests is their grade plus one, or 0 if they are not their service's own.
 	port, relayPort uint16
 	signal          signal
 	relay, released bool
@@ -65,84 +73,89 @@ type Input struct {
 	// judged is the finality of its rows, which leave out those that are parked.
 	judged outage.Finality
 	watch  outage.Watch
-	// partial means that its first window has yet to end. No such input is stored.
-	partial bool
-	// Parties and vias are sorted, and so are rows, by service first.
+	// partial means that its first window has yet to end, and lost that its calls can't be told from some that have been judged.
+	partial, lost bool
+	// Parties and vias are sorted, and so are the count rows, by service first.
 	parties []party
 	vias    []string
-	rows    []row
+	// The keys are beside them.
+	partyKeys, viaKeys []outage.PathKey
+	rows               packedRows
+	hits               []outage.Hit
+	// The rows and hits of a party begin at its start, and end at the next. There is one more than there are parties.
+	starts []struct{ rows, hits uint32 }
+	// released has the parties with such rows, in order.
+	released  []index
+	count     int
+	directory directory
+	// idle describes a service that is no party, if loose rows may be about any.
+	idle func(hop.ServiceID) party
+	// well has, by placeKey, what outages have asked of the window.
+	well sync.Map
 	loose
 }
 
 // Rows counts them.
-func (in *Input) Rows() int { return len(in.rows) }
+func (in *Input) Rows() int { return in.count }
 
 // Fixed reports whether its rows, which leave out the parked ones, have their owners for good.
 func (in *Input) Fixed() bool { return in.judged != outage.Open }
 
 // rowsOf returns those of a party.
-func (in *Input) rowsOf(service index) []row {
-	rows := in.rows[sort.Search(len(in.rows), func(i int) bool { return in.rows[i].service >= service }):]
-	return rows[:sort.Search(len(rows), func(i int) bool { return rows[i].service > service })]
+func (in *Input) rowsOf(service index) packedRows {
+	return in.rows[in.starts[service].rows:in.starts[service+1].rows]
 }
 
-// head is an input without its rows, as it is stored.
-type head struct {
-	At, End          hop.Window
-	Finality, Judged outage.Finality
-	Watch            outage.Watch
-	Parties          []party
-	Vias             []string
-	Loose            loose
+// hitsOf returns those of a party, in no order.
+func (in *Input) hitsOf(service index) []outage.Hit {
+	return in.hits[in.starts[service].hits:in.starts[service+1].hits]
 }
 
-const rowColumns = 8
-
-// Append appends the input's encoding to dst.
-func (in *Input) Append(dst []byte) []byte {
-	dst = packed.AppendString(dst, string(codec.Append(nil, head{in.At, in.End, in.Finality, in.judged, in.watch, in.parties, in.vias, in.loose})))
-	return packed.AppendTable(dst, in.rows, rowColumns, func(rows []row, c []packed.Column) {
-		for i, r := range rows {
-			c[0][i], c[1][i], c[2][i], c[3][i] = uint64(r.service), uint64(r.caller), uint64(r.via), uint64(r.behind)
-			c[4][i], c[5][i] = packed.Zigzag(r.Calls), packed.Zigzag(r.Bad)
-			c[6][i], c[7][i] = uint64(r.relayPort)<<16|uint64(r.port), uint64(r.signal)<<2|packed.Bit(r.released)<<1|packed.Bit(r.relay)
-		}
-	})
-}
-
-// DecodeInput reads what Append wrote.
-func DecodeInput(data []byte) (*Input, error) {
-	r := &packed.Reader{Rest: data}
-	var h head
-	if err := codec.Decode([]byte(r.Text()), &h); err != nil {
-		return nil, err
-	}
-	in := &Input{h.At, h.End, h.Finality, h.Judged, h.Watch, false, h.Parties, h.Vias, nil, h.Loose}
-	in.rows = packed.ReadTable(r, nil, rowColumns, func(rows []row, c []packed.Column) {
-		for i := range rows {
-			rows[i] = row{
-				Count:   outage.Count{Calls: packed.Unzigzag(c[4][i]), Bad: packed.Unzigzag(c[5][i])},
-				service: index(c[0][i]), caller: index(c[1][i]), via: index(c[2][i]), behind: index(c[3][i]),
-				port: uint16(c[6][i]), relayPort: uint16(c[6][i] >> 16), signal: signal(c[7][i] >> 2), released: c[7][i]&2 != 0, relay: c[7][i]&1 != 0,
-			}
-		}
-	})
-	for _, row := range in.rows {
-		if n := index(len(in.parties)); max(row.service, row.caller) >= n || row.behind > n || row.signal == entries && row.behind == n || int(row.via) >= len(in.vias) || row.signal >= signals {
-			r.Fail()
-		}
-	}
-	if !r.Done() {
-		return nil, errors.New("an input of the judge is malformed")
-	}
-	return in, nil
-}
-
-// factsOf returns those of a service that only loose rows are about. An input with any lists every service that has an address.
-func (in *Input) factsOf(name Name) party {
-	at, found := slices.BinarySearchFunc(in.parties, name, func(p party, n Name) int { return p.compare(n) })
+// shareOf returns a service's, which only loose rows may be about.
+func (in *Input) shareOf(name Name) share {
+	at, found := sort.Find(len(in.parties), func(i int) int { return name.compare(in.parties[i].Name) })
 	if found {
-		return in.parties[at]
+		return share{in: in, party: in.parties[at], rows: in.rowsOf(index(at)), hits: in.hitsOf(index(at))}
 	}
-	return party{Name: name, NoAddress: true}
+	if id, known := (roster{in, name}).id(name.Region); known && in.idle != nil {
+		own := share{in: in, party: in.idle(id)}
+		own.party.Name = name
+		return own
+	}
+	return share{in: in, party: party{Name: name, NoAddress: true}}
+}
+
+// packedRows has rows without their service, in 7 to 20 bytes each. It is never stored.
+type packedRows []byte
+
+// A packed row begins with its signal and these flags. Its caller follows, then its other indexes and ports if it is detailed, and its count.
+const signalBits, relayFlag, releasedFlag, detailedFlag = 7, 8, 16, 32
+
+func (p packedRows) with(r *row) packedRows {
+	detailed := r.via|r.behind != 0 || r.port|r.relayPort != 0
+	p = append(p, byte(uint64(r.signal)|packed.Bit(r.relay)*relayFlag|packed.Bit(r.released)*releasedFlag|packed.Bit(detailed)*detailedFlag))
+	if p = binary.LittleEndian.AppendUint32(p, r.caller); detailed {
+		p = binary.LittleEndian.AppendUint64(p, uint64(r.via)|uint64(r.behind)<<32)
+		p = binary.LittleEndian.AppendUint32(p, uint32(r.port)|uint32(r.relayPort)<<16)
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(p, uint64(r.Calls)), uint64(r.Bad))
+}
+
+// all yields each row in the same memory.
+func (p packedRows) all(yield func(*row) bool) {
+	var r row
+	for len(p) > 0 {
+		flags := p[0]
+		r = row{signal: signal(flags & signalBits), relay: flags&relayFlag != 0, released: flags&releasedFlag != 0, caller: binary.LittleEndian.Uint32(p[1:])}
+		if p = p[5:]; flags&detailedFlag != 0 {
+			r.via, r.behind, r.port, r.relayPort = binary.LittleEndian.Uint32(p), binary.LittleEndian.Uint32(p[4:]), binary.LittleEndian.Uint16(p[8:]), binary.LittleEndian.Uint16(p[10:])
+			p = p[12:]
+		}
+		calls, n := binary.Uvarint(p)
+		bad, m := binary.Uvarint(p[n:])
+		r.Calls, r.Bad, p = int64(calls), int64(bad), p[n+m:]
+		if !yield(&r) {
+			return
+		}
+	}
 }

@@ -3,6 +3,7 @@ package observe
 import (
 	"bytes"
 	"cmp"
+	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -14,28 +15,28 @@ import (
 // A proxy whose backend is dead relays nothing, and a log then names no backend. So such calls are
 // meant for wherever the same port or upstream last led, however long ago, for as long as they keep coming.
 
-// A door is a port by which calls enter, with the middleboxes that they then pass. The last of those is a proxy.
-type door struct {
+// An endpoint is a port by which calls enter, with the middleboxes that they then pass. The last of those is a proxy.
+type endpoint struct {
 	_     struct{} `cbor:",toarray"`
 	Entry Name
 	Port  uint16
 	Via   string
 }
 
-func (d door) compare(e door) int {
+func (d endpoint) compare(e endpoint) int {
 	return cmp.Or(d.Entry.compare(e.Entry), cmp.Compare(d.Port, e.Port), cmp.Compare(d.Via, e.Via))
 }
 
-// A way is where a door led.
-type way struct {
+// A backendPath is where an endpoint led.
+type backendPath struct {
 	_       struct{} `cbor:",toarray"`
-	Door    door
+	Door    endpoint
 	Backend Name
 	By      detour
 }
 
-// A leg is a relay between two middleboxes, after so many stops of a way.
-type leg struct {
+// A relayHop is a relay between two middleboxes, after so many stops of a way.
+type relayHop struct {
 	_        struct{} `cbor:",toarray"`
 	From, To Name
 	Port     uint16
@@ -45,19 +46,19 @@ type leg struct {
 // A detour is the rest of a way whose proxy led to another middlebox. Via has all of the way's.
 type detour struct {
 	_   struct{} `cbor:",toarray"`
-	Leg leg
+	Leg relayHop
 	Via string
 }
 
-// A stop has a caller's flows to a door whose proxy is not seen to have sent them anywhere. BoxSends means that it made some flow, and Entered that it got some.
+// A stop has a caller's flows to an endpoint whose proxy is not seen to have sent them anywhere. BoxSends means that it made some flow, and Entered that it got some.
 type stop struct {
 	_                 struct{} `cbor:",toarray"`
-	Door              door
+	Door              endpoint
 	Box, Caller       Name
 	BoxSends, Entered bool
 	// Legs are how they came from their first middlebox.
-	Legs []leg
-	// At is the first stop, which may be a front.
+	Legs []relayHop
+	// At is the first stop, which may be a virtual IP.
 	At string
 	// Dialled has the services that it tried, which matter only if it refused all of the flows. See isOwnPort for OwnPort.
 	Dialled []Name
@@ -76,8 +77,8 @@ func (u upstream) compare(v upstream) int {
 	return cmp.Or(u.Box.compare(v.Box), bytes.Compare(u.ID, v.ID))
 }
 
-// door returns that under which the upstream's backends are remembered. No other has port 0.
-func (u upstream) door() door { return door{Entry: u.Box, Via: string(u.ID)} }
+// endpoint returns that under which the upstream's backends are remembered. No other has port 0.
+func (u upstream) endpoint() endpoint { return endpoint{Entry: u.Box, Via: string(u.ID)} }
 
 type served struct {
 	_        struct{} `cbor:",toarray"`
@@ -96,15 +97,15 @@ type unserved struct {
 
 // loose has the part of an input that needs earlier windows, or that later ones need.
 type loose struct {
-	Ways     []way      `cbor:",omitempty"`
-	Stops    []stop     `cbor:",omitempty"`
-	Served   []served   `cbor:",omitempty"`
-	Unserved []unserved `cbor:",omitempty"`
+	Ways     []backendPath `cbor:",omitempty"`
+	Stops    []stop        `cbor:",omitempty"`
+	Served   []served      `cbor:",omitempty"`
+	Unserved []unserved    `cbor:",omitempty"`
 }
 
 // sort makes the lists the same however their rows were spread over the shards.
 func (l *loose) sort() {
-	slices.SortFunc(l.Ways, func(a, b way) int {
+	slices.SortFunc(l.Ways, func(a, b backendPath) int {
 		return cmp.Or(a.Door.compare(b.Door), a.Backend.compare(b.Backend), cmp.Compare(a.By.Via, b.By.Via), cmp.Compare(a.By.Leg.Port, b.By.Leg.Port))
 	})
 	slices.SortFunc(l.Stops, func(a, b stop) int {
@@ -115,10 +116,10 @@ func (l *loose) sort() {
 	l.Ways = slices.Compact(l.Ways)
 }
 
-// A habit has the backends of a door in the last settled window that showed any, and the last hour that had calls to it.
-type habit struct {
+// A recentBackend has the backends of an endpoint in the last settled window that showed any, and the last hour that had calls to it.
+type recentBackend struct {
 	_        struct{} `cbor:",toarray"`
-	Door     door
+	Door     endpoint
 	Backends []Name
 	By       detour
 	Hour     hop.Window
@@ -128,17 +129,17 @@ type habit struct {
 	Rerouted, Seen int
 }
 
-// habits are never changed.
-type habits map[door]habit
+// recentBackends are never changed.
+type recentBackends map[endpoint]recentBackend
 
-// after returns the habits after an input.
-func (old habits) after(in *Input) habits {
+// after returns the recent backends after an input.
+func (old recentBackends) after(in *Input) recentBackends {
 	if in.judged == outage.Open {
 		return old
 	}
-	now, changed := history.Floor(in.At, history.Hour), map[door]habit{}
+	now, changed := history.Floor(in.At, history.Hour), map[endpoint]recentBackend{}
 	for _, w := range in.Ways {
-		next := habit{Door: w.Door, Backends: []Name{w.Backend}, By: w.By, Hour: now, Seen: 1}
+		next := recentBackend{Door: w.Door, Backends: []Name{w.Backend}, By: w.By, Hour: now, Seen: 1}
 		if h, known := old.of(w.Door, in.At); known && h.Backends[0] == w.Backend {
 			next.Seen = min(h.Seen+1, outage.SilentFor)
 		} else if known {
@@ -154,10 +155,10 @@ func (old habits) after(in *Input) habits {
 		changed[w.Door] = next
 	}
 	for _, s := range in.Served {
-		d := s.Upstream.door()
-		changed[d] = habit{Door: d, Backends: slices.Compact(append(changed[d].Backends, s.Backend)), Hour: now}
+		d := s.Upstream.endpoint()
+		changed[d] = recentBackend{Door: d, Backends: slices.Compact(append(changed[d].Backends, s.Backend)), Hour: now}
 	}
-	keep := func(d door) {
+	keep := func(d endpoint) {
 		if h, known := old.of(d, in.At); known && changed[d].Backends == nil {
 			h.Hour = now
 			changed[d] = h
@@ -167,9 +168,9 @@ func (old habits) after(in *Input) habits {
 		keep(s.Door)
 	}
 	for _, u := range in.Unserved {
-		keep(u.Upstream.door())
+		keep(u.Upstream.endpoint())
 	}
-	maps.DeleteFunc(changed, func(d door, h habit) bool {
+	maps.DeleteFunc(changed, func(d endpoint, h recentBackend) bool {
 		return old[d].Hour == now && old[d].By == h.By &&
 			old[d].Rerouted == h.Rerouted && old[d].Seen == h.Seen && old[d].Next == h.Next && slices.Equal(old[d].Backends, h.Backends)
 	})
@@ -184,14 +185,14 @@ func (old habits) after(in *Input) habits {
 	return changed
 }
 
-// of returns a door's habit, unless that has had no calls for a day.
-func (old habits) of(d door, at hop.Window) (habit, bool) {
+// of returns an endpoint's recent backend, unless that has had no calls for a day.
+func (old recentBackends) of(d endpoint, at hop.Window) (recentBackend, bool) {
 	h, known := old[d]
 	return h, known && at-h.Hour <= history.Day+history.Hour
 }
 
 // recall returns the calls that an input's loose rows add to each service.
-func (old habits) recall(in *Input) map[Name][]call {
+func (old recentBackends) recall(in *Input) map[Name][]call {
 	more := map[Name][]call{}
 	for _, s := range in.Stops {
 		h, known := old.of(s.Door, in.At)
@@ -219,19 +220,20 @@ func (old habits) recall(in *Input) map[Name][]call {
 		}
 	}
 	for _, u := range in.Unserved {
-		h, known := old.of(u.Upstream.door(), in.At)
+		h, known := old.of(u.Upstream.endpoint(), in.At)
 		if !known {
 			continue
 		}
 		box, errors := u.Upstream.Box, outage.Count{Calls: u.Errors, Bad: u.Errors}
-		own := outage.Row{Path: outage.Path{Caller: u.Caller.Service, Region: u.Caller.Region, Relay: u.Relay}, Count: outage.Count{Bad: -u.Errors}}
+		own := outage.Row{Path: outage.Path{Caller: u.Caller.Service, Region: u.Caller.Region, Relay: u.Relay}, Count: outage.Count{Bad: -u.Errors}, Declined: true}
 		if isBox := box.Service != unattributed; isBox {
 			more[box] = append(more[box], call{signal: requests, Row: own})
 			if own.RejectedAt = box.Service; !u.Relay {
 				own.Via = box.Service
 			}
 		}
-		own.Count = errors
+		_, hasBackend := slices.BinarySearchFunc(in.Served, u.Upstream, func(s served, u upstream) int { return s.Upstream.compare(u) })
+		own.Count, own.Declined, own.Upstream = errors, hasBackend, binary.BigEndian.Uint32(u.Upstream.ID)
 		for _, backend := range h.Backends {
 			more[backend] = append(more[backend], call{signal: requests, Row: own})
 		}

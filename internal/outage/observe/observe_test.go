@@ -6,11 +6,14 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"reflect"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -30,7 +33,9 @@ type fleet struct {
 	seed  uint64
 	// share, unless nil, gives the part of a path's flows that a fault makes fail.
 	share func(at hop.Window, callee, caller int) float64
-	last  shard.Part
+	// more, unless nil, adds to each window's rows.
+	more func(*shard.WindowRows)
+	last shard.Part
 }
 
 func newFleet(tb testing.TB, services int, seed uint64) *fleet {
@@ -66,7 +71,11 @@ func (f *fleet) FlowSources(done func([]api.Source, *api.Error)) { done(nil, nil
 
 func (f *fleet) ReadShard(_ int, q shard.Question, done func(shard.Part, error)) {
 	if f.last.Reached != q.From+1 {
-		f.last = shard.Part{Reached: q.From + 1, Windows: []shard.WindowRows{f.rows(q.From)}}
+		at := history.Floor(q.From, q.Step)
+		f.last = shard.Part{Reached: at + q.Step, Windows: []shard.WindowRows{f.rows(at)}}
+		if f.more != nil {
+			f.more(&f.last.Windows[0])
+		}
 	}
 	f.last.Settled, f.last.Final = q.Settled, q.Final
 	done(f.last, nil)
@@ -125,7 +134,7 @@ func (f *fleet) input(tb testing.TB, at hop.Window, finality outage.Finality) (i
 	return in
 }
 
-func (f *fleet) book(tb testing.TB, windows hop.Window) (b *Book) {
+func (f *fleet) state(tb testing.TB, windows hop.Window) (b *State) {
 	tb.Helper()
 	for at := first; at < first+windows; at++ {
 		b = b.Step(f.input(tb, at, outage.Final))
@@ -144,7 +153,7 @@ func faults(at hop.Window, callee, caller int) float64 {
 func TestTheScreenLeavesOutOnlyServicesThatAreWell(t *testing.T) {
 	f := newFleet(t, 120, 1)
 	f.share = faults
-	final := f.book(t, 20)
+	final := f.state(t, 20)
 	screened, found, deferred := final, 0, 0
 	for at := first + 20; at < first+40; at++ {
 		final, screened = final.Step(f.input(t, at, outage.Final)), screened.Step(f.input(t, at, outage.Settled))
@@ -154,7 +163,7 @@ func TestTheScreenLeavesOutOnlyServicesThatAreWell(t *testing.T) {
 		found += len(final.Ended())
 	}
 	for _, s := range screened.services {
-		if s.deferred != nil && s.deferred.n == 20 {
+		if s.screen != nil && len(screened.deferred)-s.from == 20 {
 			deferred++
 		}
 	}
@@ -166,20 +175,17 @@ func TestTheScreenLeavesOutOnlyServicesThatAreWell(t *testing.T) {
 func TestAStoredBookGoesOnAsItWouldHave(t *testing.T) {
 	f := newFleet(t, 40, 2)
 	f.share = faults
-	var kept, stored *Book
+	var kept, stored *State
 	for at := first; at < first+40; at++ {
 		in := f.input(t, at, outage.Final)
-		logged, err := DecodeInput(in.Append(nil))
-		if err != nil {
-			t.Fatal(err)
-		}
-		kept, stored = kept.Step(in), stored.Step(logged)
+		kept, stored = kept.Step(in), stored.Step(in)
 		if got, want := fmt.Sprint(stored.Ongoing(), stored.Ended()), fmt.Sprint(kept.Ongoing(), kept.Ended()); got != want {
 			t.Fatalf("after %d windows the stored book has other outages", at-first)
 		}
 		var data bytes.Buffer
-		if err = stored.Encode(&data); err == nil {
-			stored, err = DecodeBook(&data)
+		err := stored.Encode(&data)
+		if err == nil {
+			stored, err = DecodeState(&data)
 		}
 		if err != nil || data.Len() > 0 || stored.End() != at+1 {
 			t.Fatalf("the book came back with %v, and %d bytes over", err, data.Len())
@@ -209,7 +215,7 @@ func TestAScanThroughAMiddleboxIsOnePath(t *testing.T) {
 		scan.Paths = append(scan.Paths, collapse.Unfollowed(hop.NewKey(0, hop.NewParty(f.ids[0], hop.Gateway), 100+port)))
 	}
 	f.last = shard.Part{Reached: first + 1, Windows: []shard.WindowRows{scan}}
-	if got := f.book(t, 1).Ongoing(); len(got) != 1 || len(got[0].Victims) != 1 {
+	if got := f.state(t, 1).Ongoing(); len(got) != 1 || len(got[0].Victims) != 1 {
 		t.Errorf("%.500s", fmt.Sprint(got))
 	}
 }
@@ -217,9 +223,9 @@ func TestAScanThroughAMiddleboxIsOnePath(t *testing.T) {
 // BenchmarkWindow has one window of 9,000 services, with 300,000 paths.
 func BenchmarkWindow(b *testing.B) {
 	f := newFleet(b, 9000, 3)
-	book, at := f.book(b, 12), first+12
+	state, at := f.state(b, 12), first+12
 	var data bytes.Buffer
-	if err := book.Encode(&data); err != nil {
+	if err := state.Encode(&data); err != nil {
 		b.Fatal(err)
 	}
 	b.Run("read", func(b *testing.B) {
@@ -227,7 +233,6 @@ func BenchmarkWindow(b *testing.B) {
 		for f.input(b, at, outage.Open); b.Loop(); {
 			f.input(b, at, outage.Open)
 		}
-		b.ReportMetric(float64(len(f.input(b, at, outage.Open).Append(nil))), "input-bytes")
 		b.ReportMetric(float64(data.Len()), "book-bytes")
 	})
 	for name, finality := range map[string]outage.Finality{"open": outage.Open, "final": outage.Final} {
@@ -235,8 +240,46 @@ func BenchmarkWindow(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
-				book.Step(in)
+				state.Step(in)
 			}
 		})
+	}
+}
+
+func TestAnHourThatWasRolledUpHalfJudgedIsNotJudgedAgain(t *testing.T) {
+	const rest = first + 40
+	f := newFleet(t, 3, 1)
+	f.share = func(at hop.Window, callee, _ int) float64 { return float64(min(callee-1, int(max(0, first+10-at)))) }
+	var state *State
+	ended := 0
+	for at := first; at < rest; at++ {
+		state = state.Step(f.input(t, at, outage.Final))
+		ended += len(state.Ended())
+	}
+	f.view.SettledBefore, f.view.FinalBefore = (first + 30*history.Hour).Start(), (first + 30*history.Hour).Start()
+	f.view.Settings.FineRetention = time.Hour
+	Read(f, func(run func()) { run() }, rest, rest+1, func(r Reading, err error) {
+		if err != nil || len(r.Inputs) != 1 {
+			t.Fatalf("the reading is %+v, %v", r, err)
+		}
+		state = stored(t, state.Step(r.Inputs[0]))
+	})
+	if _, lost := state.Gaps(); ended == 0 || len(state.Ongoing()) > 0 || !slices.Equal(lost, [][2]hop.Window{{rest, first + history.Hour}}) {
+		t.Errorf("after %d outages it has %+v, and has lost %v", ended, state.Ongoing(), lost)
+	}
+}
+
+func TestOpenWindowsNameTheServicesWhoseNewCallersFail(t *testing.T) {
+	f := newFleet(t, 4, 1)
+	f.share = func(_ hop.Window, callee, _ int) float64 { return float64(callee % 3 / 2) } // Some of them fail at the gateway.
+	var state *State
+	for at := first; at < first+5; at++ {
+		state = state.Step(f.input(t, at, outage.Open))
+	}
+	if withheld, _ := state.Gaps(); len(state.Ongoing()) > 0 || !slices.Equal(withheld, []Withheld{{Name{Service: "service-0"}, first + 1}, {Name{Service: "service-2"}, first}}) {
+		t.Errorf("it has %+v, and withholds %v", state.Ongoing(), withheld)
+	}
+	if withheld, _ := (*State).Step(nil, f.input(t, first, outage.Settled)).Gaps(); len(withheld) > 0 {
+		t.Errorf("a settled window withholds %v", withheld)
 	}
 }

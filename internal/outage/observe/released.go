@@ -43,20 +43,27 @@ type trail struct {
 	Others int64
 }
 
-// leads returns those that an input names.
-func (in *Input) leads() map[lead]bool {
+// leads returns those that an input names, of the owners that are followed.
+func (in *Input) leads(followed func(Name) bool) map[lead]bool {
 	named := map[lead]bool{}
-	for i, p := range in.parties {
-		if !p.NoAddress {
+	for _, i := range in.released {
+		p := &in.parties[i]
+		if !p.NoAddress && !followed(p.Name) {
 			continue
 		}
-		for _, r := range in.rowsOf(index(i)) {
+		for r := range in.rowsOf(i).all {
 			if r.released {
-				named[lead{Owner: p.Name, Dial: dial{Path: in.call(&r).Path, Port: r.port}}] = true
+				named[in.leadOf(p, r)] = true
 			}
 		}
 	}
 	return named
+}
+
+func (in *Input) leadOf(owner *party, r *row) lead {
+	var c call
+	in.call(&c, owner, r)
+	return lead{Owner: owner.Name, Dial: dial{Path: c.Path, Port: r.port}}
 }
 
 // unowned counts the failures at addresses with no owner. Each lead has the (unattributed) of their region.
@@ -66,24 +73,27 @@ func (in *Input) unowned() map[lead]int64 {
 		if p.Service != unattributed {
 			continue
 		}
-		for _, r := range in.rowsOf(index(i)) {
+		for r := range in.rowsOf(index(i)).all {
 			if r.signal == flows && r.Bad > 0 {
-				failed[lead{Owner: p.Name, Dial: dial{Path: in.call(&r).Path, Port: r.port}}] += r.Bad
+				failed[in.leadOf(&p, r)] += r.Bad
 			}
 		}
 	}
 	return failed
 }
 
-// followTrails returns the book's trails after an input, and moves in more the failures that are theirs from (unattributed) to their owners.
-func (b *Book) followTrails(in *Input, more map[Name][]call) []trail {
-	named, all := in.leads(), map[lead]trail{}
+// followTrails returns the state's trails after an input, and moves in more the failures that are theirs from (unattributed) to their owners.
+func (b *State) followTrails(in *Input, more map[Name][]call, lacksAddress func(*Input, party) bool) []trail {
+	followed := func(owner Name) bool {
+		at, known := slices.BinarySearchFunc(b.services, owner, func(s service, n Name) int { return s.Name.compare(n) })
+		return known && b.services[at].State.Live != nil && (b.services[at].State.Live.GoesOnAtReleased() || lacksAddress(in, in.shareOf(owner).party))
+	}
+	named, all := in.leads(followed), map[lead]trail{}
 	for l := range named {
 		all[l] = trail{Lead: l, First: in.At}
 	}
 	for _, t := range b.trails {
-		at, known := slices.BinarySearchFunc(b.services, t.Lead.Owner, func(s *service, n Name) int { return s.Name.compare(n) })
-		if named[t.Lead] || known && b.services[at].State.GoesOn() && in.factsOf(t.Lead.Owner).NoAddress {
+		if named[t.Lead] || followed(t.Lead.Owner) {
 			all[t.Lead] = t
 		}
 	}

@@ -21,8 +21,8 @@ type emptied struct {
 	from    hop.Time
 }
 
-func (l emptied) Holding(at hop.Time) func(hop.ServiceID) bool {
-	return func(s hop.ServiceID) bool { return s != l.service || at < l.from }
+func (l emptied) Holding() func(hop.ServiceID, hop.Time) bool {
+	return func(s hop.ServiceID, at hop.Time) bool { return s != l.service || at < l.from }
 }
 
 func TestOutageOfReleasedAddressesLastsAsLongAsTheirCallsFail(t *testing.T) {
@@ -42,7 +42,7 @@ func TestOutageOfReleasedAddressesLastsAsLongAsTheirCallsFail(t *testing.T) {
 		}
 		paths := []collapse.Path{path(callee, hop.Flow, 0), path(callee, hop.Answered, 80), path(callee, hop.Released, 80), path(nobody, hop.Flow, 0), path(nobody, hop.Failure, 80)}
 		var (
-			book  *Book
+			state *State
 			ended []outage.Record
 			want  outage.Outage
 		)
@@ -61,14 +61,14 @@ func TestOutageOfReleasedAddressesLastsAsLongAsTheirCallsFail(t *testing.T) {
 			}
 			add(3, failed, failed)
 			add(4, failed, failed)
-			book = book.Step(NewInput(w, at+1, emptied{f.table, callee, release.Start()}, f.table.Names(), control.Regions{}))
-			for _, o := range book.Ended() {
+			state = state.Step(NewInput(w, at+1, emptied{f.table, callee, release.Start()}, f.table.Names(), control.Regions{}))
+			for _, o := range state.Ended() {
 				if o.Service == "service-2" || c.others == 0 {
 					ended = append(ended, o)
 				}
 			}
 			if at%history.Hour == 0 {
-				book = stored(t, book)
+				state = stored(t, state)
 			}
 		}
 		if len(ended) != 1 || ended[0].Since != release || ended[0].Until != want.Until || !ended[0].Released || ended[0].Bad > want.Bad || c.others == 0 && ended[0].Bad != want.Bad {
@@ -77,15 +77,15 @@ func TestOutageOfReleasedAddressesLastsAsLongAsTheirCallsFail(t *testing.T) {
 	}
 }
 
-func stored(t *testing.T, book *Book) *Book {
+func stored(t *testing.T, state *State) *State {
 	t.Helper()
 	var data bytes.Buffer
-	err := book.Encode(&data)
+	err := state.Encode(&data)
 	if err == nil {
-		book, err = DecodeBook(&data)
+		state, err = DecodeState(&data)
 	}
 	if err != nil {
 		t.Fatal(err)
 	}
-	return book
+	return state
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/outage"
 )
 
@@ -22,23 +23,28 @@ type call struct {
 type share struct {
 	in    *Input
 	party party
-	rows  []row
+	rows  packedRows
+	hits  []outage.Hit
 	more  []call
 }
+
+func (s *share) hasCalls() bool { return len(s.rows)+len(s.more) > 0 }
 
 // A layout turns shares into windows. Each is good until the next.
 type layout struct {
 	window  outage.Window
 	calls   []call
 	entries []outage.Entry
+	hits    []outage.Hit
 }
 
 func (in *Input) path(caller, via index) outage.Path {
 	return outage.Path{Caller: in.parties[caller].Service, Region: in.parties[caller].Region, Via: in.vias[via]}
 }
 
-func (in *Input) call(r *row) (c call) {
-	if c.signal = r.signal; r.signal == entries {
+// call fills in that of a service's row.
+func (in *Input) call(c *call, service *party, r *row) {
+	if *c = (call{signal: r.signal}); r.signal == entries {
 		c.Path, c.entry = in.path(r.caller, 0), outage.Entry{Path: in.path(r.behind, r.via), Calls: r.Calls}
 		if r.port > 0 {
 			c.entry.Via, c.entry.Onward = splitWay(c.entry.Via, int(r.port))
@@ -47,8 +53,7 @@ func (in *Input) call(r *row) (c call) {
 	} else if c.Path, c.Count, c.Port, c.Released = in.path(r.caller, r.via), r.Count, r.port, r.released; r.behind > 0 {
 		c.RejectedAt = in.parties[r.behind-1].Service
 	}
-	c.Relay, c.RelayPort = r.relay, r.relayPort
-	return c
+	c.Relay, c.RelayPort, c.Declined = r.relay, r.relayPort, r.signal == requests && service.Logs
 }
 
 // splitWay returns a way's first n stops, and those after the next as an entry's Onward.
@@ -60,24 +65,58 @@ func splitWay(way string, n int) (via, onward string) {
 	return strings.Join(stops[:min(n, len(stops))], "\n"), onward
 }
 
-func (l *layout) of(s *share) *outage.Window {
+// begin returns a share's window with no rows.
+func (l *layout) begin(s *share) *outage.Window {
 	w, in := &l.window, s.in
 	*w = outage.Window{
 		At: in.At, More: in.End - in.At - 1, Finality: in.judged, Partial: in.partial, Watch: in.watch, OpenPorts: w.OpenPorts[:0],
-		Flows: outage.Signal{Rows: w.Flows.Rows[:0]}, Refusals: outage.Signal{Rows: w.Refusals.Rows[:0]}, Errors: outage.Signal{Rows: w.Errors.Rows[:0]},
+		Flows: reused(w.Flows), Refusals: reused(w.Refusals), Errors: reused(w.Errors),
+		Timed: w.Timed[:0], SlowAfter: s.party.SlowAfter,
 		Unready: s.party.Unready, NoAddress: s.party.NoAddress, Sends: s.party.Sends, Reaches: s.party.Reaches, Churning: s.party.Service == unattributed,
 	}
-	l.entries = slices.Grow(l.entries[:0], len(s.rows)+len(s.more)) // Rows point into it.
-	if len(s.more) == 0 {
-		for i := range s.rows {
-			c := in.call(&s.rows[i])
-			l.add(&c)
-		}
-		return w
+	return w
+}
+
+func reused(s outage.Signal) outage.Signal { return outage.Signal{Rows: s.Rows[:0], Keys: s.Keys[:0]} }
+
+// screened returns a share's window for a screen. If it has only flows, it has keys for names, and no entries.
+func (l *layout) screened(s *share) *outage.Window {
+	if len(s.more) > 0 {
+		return l.of(s)
 	}
-	l.calls = append(l.calls[:0], s.more...)
-	for i := range s.rows {
-		l.calls = append(l.calls, in.call(&s.rows[i]))
+	w := l.begin(s)
+	for r := range s.rows.all {
+		signal := &w.Flows
+		switch r.signal {
+		case entries:
+			continue
+		case answered:
+			w.OpenPorts = append(w.OpenPorts, r.port)
+			continue
+		case refusals:
+			signal = &w.Refusals
+		case requests:
+			return l.of(s)
+		default:
+		}
+		signal.Rows = append(signal.Rows, outage.Row{})
+		own := &signal.Rows[len(signal.Rows)-1]
+		own.Count, own.Port, own.Released, own.Relay, own.RelayPort = r.Count, r.port, r.released, r.relay, r.relayPort
+		signal.Keys = append(signal.Keys, own.Key(s.in.partyKeys[r.caller], s.in.viaKeys[r.via]))
+	}
+	return w
+}
+
+func (l *layout) of(s *share) *outage.Window {
+	w, in := l.begin(s), s.in
+	l.entries, l.calls = l.entries[:0], append(l.calls[:0], s.more...)
+	var c call
+	for r := range s.rows.all {
+		if in.call(&c, &s.party, r); len(s.more) == 0 {
+			l.add(&c)
+		} else {
+			l.calls = append(l.calls, c)
+		}
 	}
 	slices.SortStableFunc(l.calls, func(a, b call) int {
 		return cmp.Or(a.Compare(b.Path), cmp.Compare(a.signal, b.signal), a.entry.Compare(b.entry.Path))
@@ -86,6 +125,15 @@ func (l *layout) of(s *share) *outage.Window {
 		l.add(&l.calls[i])
 	}
 	return w
+}
+
+// sorted returns some hits in order.
+func (l *layout) sorted(hits []outage.Hit) []outage.Hit {
+	l.hits = append(l.hits[:0], hits...)
+	slices.SortFunc(l.hits, func(a, b outage.Hit) int {
+		return cmp.Compare(uint64(a.IP)<<32|uint64(a.Kind)<<16|uint64(a.Port), uint64(b.IP)<<32|uint64(b.Kind)<<16|uint64(b.Port))
+	})
+	return l.hits
 }
 
 func (l *layout) add(c *call) {
@@ -103,13 +151,27 @@ func (l *layout) add(c *call) {
 			relay.Behind[n-1].Onward += c.entry.Onward
 			return
 		}
-		l.entries = append(l.entries, c.entry)
+		l.entries = append(l.entries, c.entry) // If that moves, earlier rows keep the old one.
 		relay.Behind = l.entries[len(l.entries)-len(relay.Behind)-1:]
 	case refusals:
 		w.Refusals.Rows = append(w.Refusals.Rows, c.Row)
 	case requests:
-		w.Errors.Rows = append(w.Errors.Rows, c.Row)
+		l.addRequests(c.Row)
 	default:
 		w.OpenPorts = append(w.OpenPorts, c.Port)
 	}
+}
+
+// addRequests takes a row whose port is its grade plus one, or 0.
+func (l *layout) addRequests(r outage.Row) {
+	w := &l.window
+	grade := hop.Grade(r.Port - 1)
+	if bucket, timed := grade.Bucket(); timed && r.Port > 0 && r.Bad < r.Calls {
+		if n := len(w.Timed); n == 0 || w.Timed[n-1].Path != r.Path {
+			w.Timed = append(w.Timed, outage.Timed{Path: r.Path, Sampled: grade.IsSampled()})
+		}
+		w.Timed[len(w.Timed)-1].Durations[bucket] += r.Calls - r.Bad
+	}
+	r.Port, r.Sampled = 0, r.Port > 0 && grade.IsSampled()
+	w.Errors.Rows = append(w.Errors.Rows, r)
 }

@@ -2,6 +2,7 @@ package outagetest
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 
 	"github.com/leasemap/leasemap/internal/outage"
@@ -20,13 +21,33 @@ const storyWindows = 300
 var Plots = len(plots)
 
 // New returns a seed's story.
-func New(seed uint64) *Story {
-	p := plots[seed%uint64(len(plots))]
+func New(seed uint64) *Story { return plots[seed%uint64(len(plots))].story(seed) }
+
+func (p plot) story(seed uint64) *Story {
 	s := &Story{Name: p.name, Windows: storyWindows, random: rand.New(rand.NewPCG(seed, 65))}
 	p.tell(s)
 	for _, v := range s.Services {
 		s.play(v)
 	}
+	return s
+}
+
+// Jumble returns a story with no plot: up to eight faults of any shape overlap, each for some callers. Only its counts are known to be decidable.
+func Jumble(seed uint64) *Story {
+	s := &Story{Name: "jumble", Windows: storyWindows, random: rand.New(rand.NewPCG(seed, 66))}
+	v := s.anyService()
+	for range 1 + s.random.IntN(8) {
+		f, top, length, reach, hit := s.fault(v, 0), s.spread(0.03, 1.5), s.spread(1, 1000), s.spread(0.2, 2), map[*caller]bool{}
+		f.Since = s.between(0, 2500)
+		f.lasting(s.spread(20, 2000)).share = func(t float64) float64 { return top * min(1, (t-f.Since)/length) }
+		for _, c := range v.callers {
+			hit[c] = s.chance(reach)
+		}
+		if f.only(func(c *caller) bool { return hit[c] }); s.chance(0.2) {
+			f.attempts = s.between(0, 60)
+		}
+	}
+	s.play(v)
 	return s
 }
 
@@ -205,6 +226,80 @@ var plots = []plot{
 		f.lasting(s.spread(30, 600))
 	}},
 
+	{"curved decay", func(s *Story) {
+		f, top, length := s.fault(s.busyService(), 0).lasting(1200), s.between(0.2, 0.8), s.between(200, 1200)
+		bend := s.between(0.8, 1.25)
+		f.Gradual, f.share = true, func(t float64) float64 { return top * math.Pow(min(1, (t-f.Since)/length), bend) }
+	}},
+	{"mild and long", func(s *Story) { s.fault(s.anyService(), s.between(0.07, 0.12)).lasting(s.between(900, 1400)) }},
+	{"total within a mild one", func(s *Story) {
+		v := s.service("checkout", s.spread(20, 50))
+		before, total, after := s.fault(v, s.between(0.07, 0.1)), s.fault(v, 1), s.fault(v, 0)
+		total.Since = before.lasting(s.between(650, 1000)).Until
+		after.Since, after.share = total.lasting(s.between(100, 300)).Until, before.share
+		after.lasting(s.between(200, 400))
+		for _, c := range v.callers {
+			c.patience, c.retries = Never, 0
+		}
+	}},
+	{"one of many ports, whose callers give up", func(s *Story) {
+		v := s.busyService()
+		for _, c := range v.callers {
+			c.patience, c.Via = s.between(30, 60), ""
+		}
+		for i := range uint16(20) {
+			s.caller(v, "scraper", 0.005).port = 9000 + i
+		}
+		s.fault(v, 1).lasting(s.between(300, 900)).hits = func(c *caller) bool { return c.port == ownPort }
+		v.callers[0].patience, v.callers[0].Caller = Never, "scraper" // It calls both, and then the dead port only now and then.
+		v.callers[0].active.to = v.Faults[0].Since + 60
+		s.caller(v, "scraper", 0.02)
+	}},
+	{"a port for each call", func(s *Story) {
+		v := s.busyService()
+		for _, c := range v.callers {
+			c.port = 0
+		}
+		s.fault(v, 1)
+	}},
+	{"a quiet service moves to a dead port", func(s *Story) {
+		v := s.service("checkout", s.between(0.1, 0.5))
+		v.callers = v.callers[:1]
+		f := s.fault(v, 1).lasting(1200)
+		f.Astray, f.movedTo, f.Paging, f.Late = true, 9000, MustPageOnceFinal, 25/v.callers[0].rate
+	}},
+	{"a caller keeps an old address", func(s *Story) {
+		v := s.busyService()
+		f := s.fault(v, 1).lasting(s.between(240, 600))
+		f.Astray, f.released, f.Paging, f.hits = true, true, MustPageOnceFinal, func(c *caller) bool { return c == v.callers[0] }
+		v.callers = v.callers[:min(len(v.callers), 8)]
+	}},
+	{"a dead service's address is reused", func(s *Story) {
+		v := s.busyService()
+		f := s.fault(v, 1).lasting(s.between(400, 600))
+		v.reused.from = f.Since + s.between(60, 200)
+		v.reused.to = v.reused.from + s.between(30, 110)
+	}},
+	{"a middlebox sheds all callers", func(s *Story) {
+		v := s.busyService()
+		f := s.fault(v, 1)
+		v.logged, f.signal, f.declined = true, outage.Errors, true
+	}},
+
+	{"healthy with a bot that is turned away", func(s *Story) {
+		v := s.busyService()
+		bot, f := s.caller(v, "bot", v.callers[0].rate*s.spread(0.1, 1.5)), s.fault(v, s.between(0.5, 0.95)).lasting(900)
+		if bot.active.from = f.Since; s.chance(0.5) { // It was polite before, and gets as much as it did.
+			s.caller(v, "bot", bot.rate*(1-f.share(0)))
+			f.share = func(float64) float64 { return 1 }
+		}
+		f.only(func(c *caller) bool { return c == bot })
+		v.logged, f.signal, f.declined, f.Paging = true, outage.Errors, true, MustNotPage
+	}},
+	{"healthy as some calls go to old addresses", func(s *Story) {
+		f := s.fault(s.busyService(), s.between(0.05, 0.3)).lasting(s.between(60, 300))
+		f.Astray, f.released, f.Paging, f.Unseen = true, true, MustNotPage, true
+	}},
 	{"healthy", func(s *Story) { s.anyService() }},
 	{"healthy with a scraper", func(s *Story) { s.scraper(s.anyService()) }},
 	{"healthy with a bot", func(s *Story) { s.bot(s.anyService()) }},

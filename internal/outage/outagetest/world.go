@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/outage"
 )
@@ -49,6 +50,10 @@ type Fault struct {
 	Paging       Paging
 	// Gradual means that it grew from nothing, so that its first harm looks like any other day's failures.
 	Gradual bool
+	// Unseen means that it comes with every redeploy, and is to be no outage.
+	Unseen bool
+	// Late is how long the calls that show it may take to come, if its callers are quiet.
+	Late    float64
 	Victims map[outage.Path]*Harm
 
 	// share is the chance that it harms a call. hits, if set, says whose.
@@ -57,8 +62,15 @@ type Fault struct {
 	// signal is the one that shows it. Released calls go to addresses that have lost their owner.
 	signal   outage.Kind
 	released bool
+	// Astray calls go to an address that the service has given up, or to the port movedTo, at which nothing listens.
+	Astray  bool
+	movedTo uint16
+	// declined errors are a middlebox's own.
+	declined bool
 	// attempts is how long a middlebox goes on trying to relay.
 	attempts float64
+	// delay gives the seconds that it adds to a timed call.
+	delay func(t float64) float64
 }
 
 // A Service has what the judge is told of one, and what happened to it.
@@ -76,12 +88,16 @@ type Service struct {
 	// background is the share of calls that fail on a good day.
 	background float64
 	logged     bool
+	// slowAfter is its setting, if its callers are timed.
+	slowAfter hop.Bar
 	// blind is when the callers' probes and logs are missing, and unready when it has no ready workload.
 	blind, unready span
 	// relayBlind is when only the middleboxes' probes are.
 	relayBlind span
 	// churn is when late leases charge failing calls of others to it.
 	churn span
+	// reused is when its addresses have gone to a tenant that answers, whose leases are late.
+	reused span
 	// pooled is the share of calls for which a middlebox opens a connection, if not all.
 	pooled float64
 }
@@ -93,6 +109,7 @@ func (s span) has(t float64) bool { return t >= s.from && t < s.to }
 type caller struct {
 	outage.Path
 	rate float64
+	// port is 0 if each call has one of its own.
 	port uint16
 	// active is when it calls. It may do so only for burst seconds in each period.
 	active        span
@@ -102,6 +119,8 @@ type caller struct {
 	patience float64
 	// answered calls, as health checks are, end at the middlebox.
 	answered bool
+	// took, if set, gives the seconds that a call takes at a time, when no fault harms it.
+	took func(t float64) float64
 }
 
 // relay returns the path by which a caller's last middlebox reaches the service.
@@ -128,14 +147,16 @@ func (s *Story) spread(low, high float64) float64 {
 
 type rowKey struct {
 	outage.Path
-	port     uint16
-	released bool
+	port               uint16
+	released, declined bool
 }
 
 // A tally has one window's calls.
 type tally struct {
-	signals [outage.Slow + 1]map[rowKey]outage.Count
-	behind  map[outage.Path]map[outage.Path]int64
+	signals  [outage.Slow + 1]map[rowKey]outage.Count
+	behind   map[outage.Path]map[outage.Path]int64
+	timed    map[outage.Path]*api.Durations
+	answered []uint16
 }
 
 func (y *tally) add(signal outage.Kind, k rowKey, bad bool) {
@@ -143,6 +164,9 @@ func (y *tally) add(signal outage.Kind, k rowKey, bad bool) {
 		y.signals[signal] = map[rowKey]outage.Count{}
 	}
 	if !bad {
+		if signal == outage.FailedFlows && !slices.Contains(y.answered, k.port) {
+			y.answered = append(y.answered, k.port)
+		}
 		k.port = 0
 	}
 	c := y.signals[signal][k]
@@ -200,7 +224,12 @@ func (s *Story) call(v *Service, c *caller, t float64, y *tally) bool {
 		return fault != nil
 	}
 	shows := func(signal outage.Kind) bool { return fault != nil && fault.signal == signal }
-	flow, seen := rowKey{c.Path, c.port, fault != nil && fault.released}, true
+	flow, seen := rowKey{Path: c.Path, port: c.port, released: fault != nil && fault.released}, true
+	if fault != nil && fault.movedTo != 0 {
+		flow.port = fault.movedTo
+	} else if c.port == 0 {
+		flow.port = uint16(30_000 + s.random.IntN(100))
+	}
 	if c.Via != "" {
 		y.enter(c)
 		flow.Path = c.relay()
@@ -215,8 +244,11 @@ func (s *Story) call(v *Service, c *caller, t float64, y *tally) bool {
 	}
 	v.LastCall[c.Path], v.LastCall[flow.Path] = max(v.LastCall[c.Path], t), max(v.LastCall[flow.Path], t)
 	if v.logged {
-		y.add(outage.Errors, rowKey{Path: c.Path}, shows(outage.Errors) || s.chance(v.background))
+		y.add(outage.Errors, rowKey{Path: c.Path, declined: fault != nil && fault.declined}, shows(outage.Errors) || s.chance(v.background))
 		y.add(outage.Slow, rowKey{Path: c.Path}, shows(outage.Slow) || s.chance(v.background/2))
+	}
+	if c.took != nil {
+		y.time(c, fault, t)
 	}
 	if fault != nil {
 		fault.harm(c.Path, t)
@@ -244,7 +276,7 @@ func sortRows(rows []outage.Row) []outage.Row {
 }
 
 func (v *Service) window(i int, y *tally) outage.Window {
-	w := outage.Window{At: First + hop.Window(i), Finality: outage.Final}
+	w := outage.Window{At: First + hop.Window(i), Finality: outage.Final, OpenPorts: y.answered}
 	start := float64(i) * windowSeconds
 	during := func(s span) bool { return s.from < start+windowSeconds && start < s.to }
 	if w.Blind = during(v.blind); during(v.relayBlind) {
@@ -252,11 +284,8 @@ func (v *Service) window(i int, y *tally) outage.Window {
 	}
 	for kind, signal := range map[outage.Kind]*outage.Signal{outage.FailedFlows: &w.Flows, outage.Errors: &w.Errors, outage.Slow: &w.Slow} {
 		for k, c := range y.signals[kind] {
-			signal.Rows = append(signal.Rows, outage.Row{Path: k.Path, Count: c, Port: k.port, Released: k.released})
+			signal.Rows = append(signal.Rows, outage.Row{Path: k.Path, Count: c, Port: k.port, Released: k.released, Declined: k.declined})
 			w.NoAddress = w.NoAddress || k.released && during(v.unready)
-			if kind == outage.FailedFlows && c.Bad < c.Calls {
-				w.OpenPorts = []uint16{ownPort}
-			}
 		}
 	}
 	for relay, callers := range y.behind {
@@ -266,7 +295,7 @@ func (v *Service) window(i int, y *tally) outage.Window {
 		}
 		w.Flows.Rows = append(w.Flows.Rows, row)
 	}
-	w.Unready = during(v.unready)
+	w.Unready, w.Timed, w.SlowAfter = during(v.unready), y.timedRows(), v.slowAfter
 	sortRows(w.Flows.Rows)
 	sortRows(w.Errors.Rows)
 	sortRows(w.Slow.Rows)
@@ -278,6 +307,9 @@ func (v *Service) window(i int, y *tally) outage.Window {
 func (s *Story) withGhosts(v *Service, w outage.Window) outage.Window {
 	w.Finality, w.Churning = outage.Open, v.churn.has(Seconds(w.At))
 	rows := slices.Clone(w.Flows.Rows)
+	for i := 0; i < len(rows) && v.reused.has(Seconds(w.At)); i++ {
+		rows[i].Bad, rows[i].Port, w.OpenPorts = 0, 0, []uint16{ownPort}
+	}
 	for _, ghost := range v.Ghosts {
 		if n := s.random.Int64N(200); s.chance(0.3) {
 			rows = append(rows, outage.Row{Path: outage.Path{Caller: ghost}, Count: outage.Count{Calls: n, Bad: n}, Port: ownPort})

@@ -47,19 +47,19 @@ func (n *Node) judge() (records []outage.Record) {
 	if len(source.windows) == 0 {
 		return nil
 	}
-	var book *observe.Book
+	var state *observe.State
 	for from, to := slices.Min(slices.Collect(maps.Keys(source.windows))), Ago(1).Window()+1; from < to; {
 		observe.Read(source, func(f func()) { f() }, from, to, func(r observe.Reading, err error) {
 			if from = r.To; err != nil {
 				from = to
 			}
 			for _, in := range r.Inputs {
-				book = book.Step(in)
-				records = append(records, book.Ended()...)
+				state = state.Step(in)
+				records = append(records, state.Ended()...)
 			}
 		})
 	}
-	return append(records, book.Ongoing()...)
+	return append(records, state.Ongoing()...)
 }
 
 // A windowSource has all of a node's rows in its first shard.
@@ -84,7 +84,7 @@ func (s windowSource) add(row Row) {
 	case row.Via != "":
 		path.Entry = hop.NewParty(row.Via.At(0), max(role(row.Via.At(0)), hop.Gateway))
 	case row.Port != 0 && !path.Entry.Middlebox():
-		path.Entry = hop.NewParty(path.Callee, hop.Front)
+		path.Entry = hop.NewParty(path.Callee, hop.VirtualIP)
 	}
 	s.put(row.First, s.targeted(row.First, path), caller, row.Count)
 	// A shard keeps the port of each failed flow. A row that names none went to its callee's first route.
@@ -97,9 +97,9 @@ func (s windowSource) add(row Row) {
 	}
 }
 
-// targeted follows a path that ends at a front's port, as a shard does.
+// targeted follows a path that ends at a virtual IP's port, as a shard does.
 func (s windowSource) targeted(at hop.Window, path collapse.Path) collapse.Path {
-	if path.Via == "" && path.Entry.Role() == hop.Front {
+	if path.Via == "" && path.Entry.Role() == hop.VirtualIP {
 		sum, routes := collapse.Sum{}, s.Table.MiddleboxRoutes(at)
 		hops := collapse.Hops{Keys: []hop.Key{path.Hop(0)}, Counts: []hop.Count{{Flows: 1}}}
 		sum.AddHops(at, hops, collapse.Forwarding{Routes: collapse.NewRoutes(routes.All(), routes.Role, routes.Declared), Leases: s.Table, Window: at}, collapse.Everything)

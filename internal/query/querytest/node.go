@@ -14,7 +14,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/roster"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
-	"github.com/leasemap/leasemap/internal/ingest/character"
+	"github.com/leasemap/leasemap/internal/ingest/baseline"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -36,7 +36,7 @@ type Node struct {
 	Parts    []Shard
 	Sources  []api.Source
 	Raw      join.Samples
-	Verdicts character.Verdicts
+	Verdicts baseline.Verdicts
 	// Records, unless nil, are the judge's. It has got as far as Judged says or, if that is nil, as far as any question needs.
 	Records []outage.Record
 	Judged  *judge.Need
@@ -74,7 +74,7 @@ type Shard struct {
 type Row struct {
 	shard.Edge
 	Late bool
-	// Port, unless zero, is the callee's, which is a front unless it is a middlebox.
+	// Port, unless zero, is the callee's, which is a virtual IP unless it is a middlebox.
 	Port uint16
 
 	firstHop hop.Key
@@ -175,10 +175,10 @@ func (n *Node) complete(row *Row) {
 	caller, callee := row.Pair.Caller(), row.Pair.Callee()
 	path := collapse.Path{Callee: callee, Entry: hop.NewParty(callee, role(callee)), Port: row.Port}
 	if row.Port != 0 && !path.Entry.Middlebox() {
-		path.Entry = hop.NewParty(callee, hop.Front)
+		path.Entry = hop.NewParty(callee, hop.VirtualIP)
 	}
 	row.Target, row.firstHop = collapse.Filter{AnyPort: true, Targets: true}.Summed(path).Target, FirstHop(*row)
-	if row.Relay && role(caller) != hop.Plain || row.Via == "" && path.Entry.Role() == hop.Front {
+	if row.Relay && role(caller) != hop.Plain || row.Via == "" && path.Entry.Role() == hop.VirtualIP {
 		row.firstHop = path.Hop(hop.NewParty(caller, role(caller)))
 	}
 }
@@ -215,7 +215,7 @@ func (n *Node) Sample(q join.SampleQuery, done func(join.Samples, error)) {
 }
 
 // Hints implements query.Node.
-func (n *Node) Hints(_ character.Question, done func(character.Verdicts)) { done(n.Verdicts) }
+func (n *Node) Hints(_ baseline.Question, done func(baseline.Verdicts)) { done(n.Verdicts) }
 
 // Clock implements query.Host.
 func (n *Node) Clock() (time.Time, bool) { return Now, !n.ClockUnknown }

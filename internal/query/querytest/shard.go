@@ -33,7 +33,7 @@ func (s *Shard) readRows(q shard.Question, graph bool) shard.Part {
 			continue
 		}
 		if row.Relay && !q.AllCallees() && q.AsksCallee(row.Pair.Callee()) && q.AllCallers() {
-			p.Relayers = append(p.Relayers, row.Pair.Caller())
+			p.Relayers, p.Relayed = append(p.Relayers, row.Pair.Caller()), append(p.Relayed, row.Pair)
 		}
 		switch {
 		case w >= p.Settled || row.Late || !reaches(q, row):
@@ -58,6 +58,7 @@ func (s *Shard) readRows(q shard.Question, graph bool) shard.Part {
 			sight(&p, q, row)
 		}
 	}
+	slices.Sort(p.Relayed)
 	p.Earlier = slices.DeleteFunc(p.Earlier, func(s shard.Sighting) bool {
 		return slices.ContainsFunc(slices.Concat(p.Edges, p.Through), func(e shard.Edge) bool {
 			return e.Pair == s.Pair && (!graph || s.Via == "" || e.Via == s.Via)

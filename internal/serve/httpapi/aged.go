@@ -59,7 +59,7 @@ func markedStale(re reply) reply {
 }
 
 func keptWarning(asOf time.Time) api.Warning {
-	return api.Warning{Code: api.WarnStale, Message: "This node was too busy to give a newer answer, so flows since " + asOf.Format(time.RFC3339) + " may be missing."}
+	return api.Warning{Code: api.WarnStale, Message: "This node was too busy to give a newer answer, so flows since " + asOf.Format(time.RFC3339) + " may be missing."}.Advised()
 }
 
 var errLeft = api.Errorf(api.CodeUnavailable, "the question was dropped, since its asker had left")

@@ -21,8 +21,8 @@ func (s *server) logOf(c caller, r *http.Request) *slog.Logger {
 	return log.With("by", "anyone")
 }
 
-// order serves an order. It is logged first, so that even a crash leaves none carried out without its line.
-func (s *server) order(w http.ResponseWriter, r *http.Request, rt *route, c caller, b *body) reply {
+// adminCommand serves an admin command. It is logged first, so that even a crash leaves none carried out without its line.
+func (s *server) adminCommand(w http.ResponseWriter, r *http.Request, rt *route, c caller, b *body) reply {
 	log := s.logOf(c, r).With("order", withoutSecrets(rt, b))
 	log.Info("order given")
 	re := rt.post(w, r, b)
@@ -34,10 +34,10 @@ func logAnswer(log *slog.Logger, re reply) {
 	log.Info("order answered", "status", re.status, "answer", json.RawMessage(re.body))
 }
 
-// withoutSecrets returns an order's fields as its route reads them, or nil if the route can't.
+// withoutSecrets returns an admin command's fields as its route reads them, or nil if the route can't.
 func withoutSecrets(rt *route, b *body) (fields map[string]any) {
-	order := reflect.New(reflect.TypeOf(rt.request)).Interface()
-	if decode(b.data, order, maxOrderItems) != nil || json.Unmarshal(marshal(order), &fields) != nil {
+	adminCommand := reflect.New(reflect.TypeOf(rt.request)).Interface()
+	if decode(b.data, adminCommand, maxAdminCommandItems) != nil || json.Unmarshal(marshal(adminCommand), &fields) != nil {
 		return nil
 	}
 	for _, name := range []string{"token", "ca", "ticket"} {
@@ -46,11 +46,11 @@ func withoutSecrets(rt *route, b *body) (fields map[string]any) {
 	return fields
 }
 
-// logAdmission logs what order does not see: an order that its giver's role does not allow, and a backup.
+// logAdmission logs what adminCommand does not see: an admin command that its giver's role does not allow, and a backup.
 func (s *server) logAdmission(r *http.Request, rt *route, c caller, refusal *api.Error) {
 	switch {
 	case r.Method != rt.method:
-	case refusal != nil && rt.room == s.orderRoom && c != caller{}:
+	case refusal != nil && rt.room == s.adminCommandRoom && c != caller{}:
 		logAnswer(s.logOf(c, r), refuse(refusal))
 	case refusal == nil && rt.path == api.BackupPath:
 		s.logOf(c, r).Info("backup asked for")

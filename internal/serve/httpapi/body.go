@@ -22,8 +22,8 @@ const (
 	// maxBodyBytes fits api.MaxFlows IPv6 flows in indented JSON, at 300 bytes each.
 	// It bounds a body both as sent and after gzip.
 	maxBodyBytes = 32 << 20
-	// maxOrderBytes bounds an operator's order, which is a name and a verb.
-	maxOrderBytes = freeBytes
+	// maxAdminCommandBytes bounds an operator's admin command, which is a name and a verb.
+	maxAdminCommandBytes = freeBytes
 	// freeBytes of each body need no room, so a heartbeat always gets in. It is
 	// what net/http already spends on a connection's read buffer.
 	freeBytes = 4 << 10

@@ -153,7 +153,7 @@ func TestAKeptAnswerTurnsStaleAndChangesInNoOtherWay(t *testing.T) {
 		}
 		for i, fresh := range answers(api.Coverage{Warnings: warnings}, &api.Latest{Rate: 2}) {
 			re := newSharedAnswer(answer(fresh), time.Now()).reply(func(*query.Labels) bool { return false }, false)
-			want := encode(answers(api.Coverage{Stale: true, Warnings: append([]api.Warning{keptWarning(time.Time{})}, warnings...)}, nil)[i])
+			want := answer(answers(api.Coverage{Stale: true, Warnings: append([]api.Warning{keptWarning(time.Time{})}, warnings...)}, nil)[i]).body
 			if got := slices.Concat(re.head, re.body); !slices.Equal(got, want) {
 				t.Errorf("got  %s\nwant %s", got, want)
 			}

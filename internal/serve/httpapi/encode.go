@@ -21,7 +21,7 @@ const (
 // that a node serves most, and leaves only its rare rows to reflection.
 func encodeEdges(a *api.EdgesAnswer) []byte {
 	size := answerJSONBytes + warningsBytes(a.Warnings) + edgeJSONBytes*(len(a.Edges)+len(a.LikelyReal)) +
-		2*callerJSONBytes*(len(a.Relays)+len(a.QuietCallers)) + callerJSONBytes*len(a.PossibleCallers)
+		2*callerJSONBytes*(len(a.Relays)+len(a.QuietCallers)) + callerJSONBytes*len(a.PossibleCallers)*3/2
 	for i := range a.Windows {
 		size += windowJSONBytes + warningsBytes(a.Windows[i].Notices)
 	}
@@ -124,6 +124,9 @@ func appendCoverage(out []byte, c *api.Coverage, times *timeCache) []byte {
 	if len(c.Labels) > 0 {
 		out = append(append(out, `,"service_labels":`...), marshal(c.Labels)...)
 	}
+	if len(c.Ranges) > 0 {
+		out = append(append(out, `,"ranges":`...), marshal(c.Ranges)...)
+	}
 	return out
 }
 
@@ -145,7 +148,7 @@ func appendRelay(out []byte, r *api.Relay) []byte {
 	out = appendInt(out, `,"flows":`, r.Flows)
 	out = strconv.AppendBool(append(out, `,"provisional":`...), r.Provisional)
 	out = strconv.AppendBool(append(out, `,"confirmed":`...), r.Confirmed)
-	out = appendParked(out, r.ParkedFlows, r.LastKnown)
+	out = appendParked(out, r.ParkedFlows, r.ParkedRequests, r.LastKnown)
 	out = appendRequestRate(appendLogged(appendInt(out, `,"failed":`, r.Failed), r.Logged), r.RequestRate)
 	return append(appendRegions(out, r.Regions), '}')
 }
@@ -167,10 +170,8 @@ func appendRegions(out []byte, regions []api.RegionFlows) []byte {
 	})
 }
 
-func appendParked(out []byte, flows int64, lastKnown bool) []byte {
-	if flows != 0 {
-		out = appendInt(out, `,"parked_flows":`, flows)
-	}
+func appendParked(out []byte, flows, requests int64, lastKnown bool) []byte {
+	out = appendNonzero(appendNonzero(out, `,"parked_flows":`, flows), `,"parked_requests":`, requests)
 	if lastKnown {
 		out = append(out, `,"last_known":true`...)
 	}
@@ -216,7 +217,7 @@ func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 	out = appendInt(out, `,"provisional_flows":`, e.ProvisionalFlows)
 	out = strconv.AppendBool(append(out, `,"provisional":`...), e.Provisional)
 	out = strconv.AppendBool(append(out, `,"confirmed":`...), e.Confirmed)
-	out = appendParked(out, e.ParkedFlows, e.LastKnown)
+	out = appendParked(out, e.ParkedFlows, e.ParkedRequests, e.LastKnown)
 	if e.Likely != "" {
 		out = appendString(append(out, `,"likely":`...), string(e.Likely))
 	}
@@ -224,7 +225,13 @@ func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 	out = times.append(append(out, `,"first_seen":`...), e.FirstSeen)
 	out = times.append(append(out, `,"last_seen":`...), e.LastSeen)
 	out = appendLogged(appendInt(out, `,"failed":`, e.Failed), e.Logged)
-	out = appendRequestRate(appendNonzero(out, `,"no_backend":`, e.NoBackend), e.RequestRate)
+	if out = appendNonzero(out, `,"no_backend":`, e.NoBackend); e.Durations != (api.Durations{}) {
+		out = append(append(out, `,"durations":`...), marshal(e.Durations)...)
+	}
+	if e.SlowAfterSeconds != 0 {
+		out = append(append(out, `,"slow_after_seconds":`...), marshal(e.SlowAfterSeconds)...)
+	}
+	out = appendRequestRate(out, e.RequestRate)
 	if !e.UnrelayedSince.IsZero() {
 		out = times.append(append(out, `,"unrelayed_since":`...), e.UnrelayedSince)
 	}
@@ -268,7 +275,8 @@ func appendNonzero[N int | int64](out []byte, key string, n N) []byte {
 }
 
 func appendLogged(out []byte, l api.Logged) []byte {
-	return appendNonzero(appendNonzero(out, `,"requests":`, l.Requests), `,"errors":`, l.Errors)
+	out = appendNonzero(appendNonzero(out, `,"requests":`, l.Requests), `,"errors":`, l.Errors)
+	return appendNonzero(appendNonzero(out, `,"slow":`, l.Slow), `,"sampled":`, l.Sampled)
 }
 
 func appendRequestRate(out []byte, rate float64) []byte {

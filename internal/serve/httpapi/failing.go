@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/outage"
 	"github.com/leasemap/leasemap/internal/query"
 	"github.com/leasemap/leasemap/internal/serve/metrics"
 )
@@ -36,10 +37,10 @@ func (s *server) scrapeFailing(w http.ResponseWriter, r *http.Request) {
 	if v := s.light.enter(demand{}); v != nil {
 		defer v.leave()
 		s.confirmClock(r.Context())
-		f := query.OutageFilter{Filter: query.Filter{Range: query.Range{Since: api.RecentSpan}}}
-		f.Turn = s.engine.Begin(api.DefaultLimit, func() bool { return r.Context().Err() != nil })
-		defer f.Turn.End()
-		if answer, refusal := inTurn(f.Turn, func(done func(*api.OutagesAnswer, *api.Error)) { s.engine.Outages(f, done) }); refusal == nil {
+		f := query.OutageFilter{Filter: query.Filter{Range: query.Range{Since: outage.HeldFor}}} // One that has ended pages until that has settled.
+		f.Budget = s.engine.Begin(api.DefaultLimit, func() bool { return r.Context().Err() != nil })
+		defer f.Budget.End()
+		if answer, refusal := inTurn(f.Budget, func(done func(*api.OutagesAnswer, *api.Error)) { s.engine.Outages(f, done) }); refusal == nil {
 			a = answer
 			s.engine.Label(a, &f.Filter)
 		}

@@ -38,7 +38,7 @@ func (s *server) admit(r *http.Request, rt *route) (caller, *api.Error) {
 		return caller{}, api.Errorf(api.CodeUnauthenticated, "this cluster needs a token: send Authorization: Bearer TOKEN")
 	}
 	var c caller
-	if rt.room == s.orderRoom || rt.path == api.BackupPath {
+	if rt.room == s.adminCommandRoom || rt.path == api.BackupPath {
 		c.token = s.Credentials.Name(token)
 	}
 	var err error

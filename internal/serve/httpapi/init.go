@@ -9,11 +9,11 @@ import (
 )
 
 func (s *server) postInit(_ http.ResponseWriter, r *http.Request, b *body) reply {
-	order, refusal := decodeOrder[api.InitRequest](b)
+	adminCommand, refusal := decodeAdminCommand[api.InitRequest](b)
 	if refusal != nil {
 		return refuse(refusal)
 	}
-	ticket, _ := strconv.ParseUint(order.Ticket, 16, 64) // It was checked, and none gives 0.
+	ticket, _ := strconv.ParseUint(adminCommand.Ticket, 16, 64) // It was checked, and none gives 0.
 	return outcome(await(r.Context(), func(done func(api.InitAnswer, *api.Error)) {
 		s.Host.Init(membership.Ticket(ticket), func(p membership.Progress, err error) {
 			switch {

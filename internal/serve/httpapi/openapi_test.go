@@ -192,7 +192,7 @@ func (d *description) schema(t reflect.Type) object {
 	switch t.Kind() {
 	case reflect.Pointer:
 		return d.schema(t.Elem())
-	case reflect.Slice:
+	case reflect.Slice, reflect.Array:
 		return object{"type": "array", "items": d.schema(t.Elem())}
 	case reflect.Struct:
 		d.schemas[t.Name()] = object{"type": "object", "description": d.comments[t.Name()], "properties": d.properties(t)}

@@ -41,7 +41,7 @@ func (s *server) regionRoutes() []*route {
 		},
 		{
 			method: http.MethodPost, path: api.RegionsPath, scopes: []access.Scope{access.Admin}, summary: "Name this region, or add or retire another",
-			post: s.postRegion, room: s.orderRoom, request: api.RegionChange{}, answer: api.Done{},
+			post: s.postRegion, room: s.adminCommandRoom, request: api.RegionChange{}, answer: api.Done{},
 		},
 		{
 			method: http.MethodGet, path: api.LeaseRecordPath, scopes: []access.Scope{access.Read}, summary: "The owners and routes that the cluster went by, in pages",
@@ -109,13 +109,13 @@ func (s *server) addRegions(status *api.Status) {
 	}
 }
 
-func (s *server) postRegion(_ http.ResponseWriter, r *http.Request, b *body) reply {
-	c, refusal := decodeOrder[api.RegionChange](b)
+func (s *server) postRegion(w http.ResponseWriter, r *http.Request, b *body) reply {
+	c, refusal := decodeAdminCommand[api.RegionChange](b)
 	if s.Fleet == nil {
 		refusal = errNoFleet
 	}
-	if refusal = cmp.Or(refusal, s.checkFresh(r.Context())); refusal != nil {
-		return refuse(refusal)
+	if re, isAnswered := s.vouch(w, r, refusal, api.TicketRequest{Region: &c}, &c.Ticket); isAnswered {
+		return re
 	}
 	return done(s.Fleet.Change(r.Context(), c))
 }

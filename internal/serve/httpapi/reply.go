@@ -53,6 +53,7 @@ type reply struct {
 func (re reply) size() int { return len(re.head) + len(re.body) }
 
 func answer(v any) reply {
+	advise(v)
 	re := reply{status: http.StatusOK, body: encode(v)}
 	if covered, ok := v.(interface{ Covered() *api.Coverage }); ok {
 		c := covered.Covered()

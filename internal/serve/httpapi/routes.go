@@ -8,6 +8,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/serve/access"
+	"github.com/leasemap/leasemap/internal/serve/batch"
 	"github.com/leasemap/leasemap/internal/serve/web"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -132,7 +133,7 @@ func (s *server) table() []*route {
 	}, &route{
 		path: "/v1/settings", summary: "The settings that decide results or delete data",
 		get: func(*http.Request) reply { return outcome(s.Node.Settings()) }, answer: api.SettingsAnswer{},
-	}, &route{path: "/metrics", summary: "This node's metrics, for Prometheus", raw: s.metrics.Handler()}, &route{
+	}, &route{path: batch.Path, raw: http.HandlerFunc(s.serveBatch)}, &route{path: "/metrics", summary: "This node's metrics, for Prometheus", raw: s.metrics.Handler()}, &route{
 		path: "/metrics/edges", summary: "The callers of up to 100 services, each named by a callee parameter, for Prometheus",
 		raw: http.HandlerFunc(s.scrapeEdges),
 	}, &route{path: "/metrics/failing", summary: "The whole fleet's failing services, for Prometheus", raw: http.HandlerFunc(s.scrapeFailing)})
@@ -145,25 +146,25 @@ func (s *server) table() []*route {
 	}
 	add(http.MethodPost, []access.Scope{access.Admin}, &route{
 		path: api.InitPath, summary: "Found a cluster, once",
-		post: s.postInit, room: s.orderRoom, request: api.InitRequest{}, answer: api.InitAnswer{},
+		post: s.postInit, room: s.adminCommandRoom, request: api.InitRequest{}, answer: api.InitAnswer{},
 	}, &route{
 		path: api.TicketsPath, summary: "Get the ticket that makes an order safe to repeat",
-		post: s.postTicket, room: s.orderRoom, request: api.TicketRequest{}, answer: api.TicketAnswer{},
+		post: s.postIdempotencyKey, room: s.adminCommandRoom, request: api.TicketRequest{}, answer: api.TicketAnswer{},
 	}, &route{
 		path: "/v1/sources", summary: "Declare or retire a source",
-		post: s.postSource, room: s.orderRoom, request: api.SourceChange{}, answer: api.Done{},
+		post: s.postSource, room: s.adminCommandRoom, request: api.SourceChange{}, answer: api.Done{},
 	}, &route{
 		path: "/v1/nodes", summary: "Drain, resume or remove a node, or override its wait",
-		post: s.postNode, room: s.orderRoom, request: api.NodeChange{}, answer: api.Done{},
+		post: s.postNode, room: s.adminCommandRoom, request: api.NodeChange{}, answer: api.Done{},
 	}, &route{
 		path: api.UpgradePath, summary: "Finalize an upgrade, by raising the cluster's version",
-		post: s.postUpgrade, room: s.orderRoom, request: api.Upgrade{}, answer: api.Done{},
+		post: s.postUpgrade, room: s.adminCommandRoom, request: api.Upgrade{}, answer: api.Done{},
 	}, &route{
 		path: api.ExpectedFailuresPath, summary: "Declare some failed calls harmless, or take that back",
-		post: s.postExpectedFailure, room: s.orderRoom, request: api.ExpectedFailureChange{}, answer: api.Done{},
+		post: s.postExpectedFailure, room: s.adminCommandRoom, request: api.ExpectedFailureChange{}, answer: api.Done{},
 	}, &route{
 		path: "/v1/settings", summary: "Change a setting",
-		post: s.postSetting, room: s.orderRoom, request: api.SettingChange{}, answer: api.SettingChanged{},
+		post: s.postSetting, room: s.adminCommandRoom, request: api.SettingChange{}, answer: api.SettingChanged{},
 	})
 	if s.Backup != nil {
 		add(http.MethodGet, []access.Scope{access.Backup}, &route{path: api.BackupPath, summary: "Download history and leases, as a tar archive", raw: s.Backup}, &route{

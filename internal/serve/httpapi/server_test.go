@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -295,6 +296,8 @@ func fill(v reflect.Value, text string, n *int) {
 	switch *n++; {
 	case v.Type() == reflect.TypeFor[time.Time]():
 		v.Set(reflect.ValueOf(time.Unix(int64(*n)*10, 0).UTC()))
+	case v.Type() == reflect.TypeFor[netip.Prefix]():
+		v.Set(reflect.ValueOf(api.Range(netip.AddrFrom4([4]byte{10, 0, byte(*n >> 8), byte(*n)}))))
 	case v.Kind() == reflect.Struct:
 		for i := range v.NumField() {
 			fill(v.Field(i), text, n)
@@ -303,6 +306,10 @@ func fill(v reflect.Value, text string, n *int) {
 		v.Set(reflect.MakeSlice(v.Type(), 2, 2))
 		fill(v.Index(0), text, n)
 		fill(v.Index(1), text, n)
+	case v.Kind() == reflect.Array:
+		for i := range v.Len() {
+			fill(v.Index(i), text, n)
+		}
 	case v.Kind() == reflect.Map:
 		value := reflect.New(v.Type().Elem()).Elem()
 		fill(value, text, n)

@@ -224,6 +224,7 @@ func (s *shared) startLocked(w *watched, last *sharedAnswer, j job) {
 	}
 	go func() {
 		defer abandon()
+		growStack(0)
 		var began time.Time
 		re := j.gate.passAs(d, func(v *visit) reply {
 			began = time.Now()
@@ -274,4 +275,13 @@ func (s *shared) keepLocked(w *watched, a *sharedAnswer) {
 		}
 		w.last, s.large = a, w
 	}
+}
+
+// growStack gives a new goroutine the stack that a question needs while there is little to copy. Doubling it
+// again and again, from deep within the question, took 6% of a small one's time.
+//
+//go:noinline
+func growStack(i int) byte {
+	var frame [48 << 10]byte
+	return frame[i]
 }

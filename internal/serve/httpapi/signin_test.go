@@ -151,9 +151,9 @@ func TestOrdersAreLoggedWithWhoGaveThem(t *testing.T) {
 		seen = len(log)
 	}
 	const order = `"order":{"action":"drain","name":"b"}`
-	f.want(200, "ok", "POST /v1/nodes", drain, "Cookie", f.cookie("ada admin"))
+	f.want(200, "ok", "POST /v1/nodes?ticket=t", drain, "Cookie", f.cookie("ada admin"))
 	logged(`"by":"person","who":"ada@example.com","subject":"id-ada",`+order+"}", order+`,"status":200`)
-	f.want(200, "ok", "POST /v1/nodes", drain, "Authorization", f.bearer("tokens/admin/deploys.token"))
+	f.want(200, "ok", "POST /v1/nodes?ticket=t", drain, "Authorization", f.bearer("tokens/admin/deploys.token"))
 	logged(`"by":"token","who":"admin/deploys",`+order+"}", order+`,"status":200`)
 	f.want(403, "needs the role admin", "POST /v1/tickets", "{}", "Cookie", f.cookie("bob read"))
 	logged(`"who":"bob@example.com","subject":"id-bob","status":403`)
@@ -163,6 +163,8 @@ func TestOrdersAreLoggedWithWhoGaveThem(t *testing.T) {
 	admin := []string{"Authorization", f.bearer("admin.token")}
 	f.do("POST /v1/regions", `{"action": "add", "name": "west", "token": "the other region's secret"}`, admin...)
 	logged(`"order":{"action":"add","name":"west"}}`, `"order":{"action":"add","name":"west"},"status"`)
+	f.do("POST /v1/tickets", `{"region": {"action": "add", "name": "west", "token": "the other region's secret"}}`, admin...)
+	logged()
 	f.want(400, "invalid", "POST /v1/settings", "{", admin...)
 	logged(`"order":null}`, `"order":null,"status":400`)
 	f.do("GET /v1/backup", "", admin...)

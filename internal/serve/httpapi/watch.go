@@ -58,9 +58,9 @@ func (s *server) askConfirmed(callee string, from, to time.Time) (*api.EdgesAnsw
 		return nil, errBusy
 	}
 	defer v.leave()
-	f.Turn = s.engine.Begin(f.Limit, nil)
-	defer f.Turn.End()
-	a, refusal := inTurn(f.Turn, func(done func(*api.EdgesAnswer, *api.Error)) { s.engine.Edges(f, done) })
+	f.Budget = s.engine.Begin(f.Limit, nil)
+	defer f.Budget.End()
+	a, refusal := inTurn(f.Budget, func(done func(*api.EdgesAnswer, *api.Error)) { s.engine.Edges(f, done) })
 	if refusal != nil {
 		return nil, refusal
 	}

@@ -202,7 +202,7 @@ func tally(firstSeen map[string]time.Time, settledRelays []api.Relay, live *api.
 	count := func(name string, flows, failed int64, logged api.Logged) {
 		if c := callers[name]; c != nil {
 			c.flows, c.failed = c.flows+flows, c.failed+failed
-			c.Requests, c.Errors = c.Requests+logged.Requests, c.Errors+logged.Errors
+			c.Logged = c.Plus(logged)
 		}
 	}
 	for _, e := range live.Edges {

@@ -111,6 +111,9 @@ func (out sink) cluster(s *api.Status) {
 			out.gauge(name, help, s.Clock.Sub(t).Seconds())
 		}
 	}
+	if s.Clock.Unix() > 0 {
+		out.gauge("clock_timestamp_seconds", "The cluster's clock, which the lags and the label stale go by.", float64(s.Clock.UnixMilli())/1e3)
+	}
 	lag("answer_lag_seconds", "How far this node's answers trail what was acknowledged.", s.AsOf)
 	lag("settled_lag_seconds", "How far settled_before trails the clock. Absent until a window settles.", s.SettledBefore)
 	lag("final_lag_seconds", "How far final_before trails the clock. Absent until a window is final.", s.FinalBefore)

@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"cmp"
+	"fmt"
 	"net/http"
 	"slices"
 	"strconv"
@@ -25,17 +27,22 @@ func ServeFailing(to http.ResponseWriter, r *http.Request, a *api.OutagesAnswer)
 	}
 	up := gauge("up", "1 if this node had an answer that is fresh and whole. Only then does a missing series mean that an outage is over.")
 	since := gauge("since_timestamp_seconds", "When a service's outage began. Absent unless it goes on. It is a root only if it pages.", "service", "root", "severity")
-	info := gauge("service_info", "1 for each of those services, with the id of its outage.", "service", "team", "tier", "regions", "outage")
+	info := gauge("service_info", "1 for each of those services, with the id of its outage, and its other suspects, deploy or place in words.", "service", "team", "tier", "regions", "outage", "cause")
 	expected := gauge("expected", "1 if all of that service's failures are expected. Absent otherwise.", "service")
+	slow := gauge("slow", "1 if that outage is of slow calls. Absent otherwise.", "service")
 	up.WithLabelValues().Set(flag(a != nil && !a.Stale && !a.Partial))
 	// A partial answer's outages are real, and one region's loss must not silence the others.
-	for i, s := range failingServices(a) {
+	outages, causes := pagingAsOne(a)
+	for i, s := range failingServices(outages) {
 		if !s.Pages && i >= maxQuietServices {
 			break
 		}
 		l := a.Labels[s.Service]
 		since.WithLabelValues(s.Service, strconv.FormatBool(s.Pages), string(s.Severity)).Set(float64(s.Since.Unix()))
-		info.WithLabelValues(s.Service, l.Team, l.Tier, strings.Join(s.Regions, ","), s.ID).Set(1)
+		info.WithLabelValues(s.Service, l.Team, l.Tier, strings.Join(s.Regions, ","), s.ID, cmp.Or(causes[s.Service], strings.TrimSpace(suspects(a, s.OrRoot)+" "+s.Words()))).Set(1)
+		if s.Kind == api.OutageSlow {
+			slow.WithLabelValues(s.Service).Set(1)
+		}
 		if s.IsExpected() {
 			expected.WithLabelValues(s.Service).Set(1)
 		}
@@ -43,13 +50,56 @@ func ServeFailing(to http.ResponseWriter, r *http.Request, a *api.OutagesAnswer)
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(to, r)
 }
 
+// namedServices bounds the others that an alert names.
+const namedServices = 10
+
+// pagingAsOne returns an answer's outages. Those that page with their place do so in a copy that is named after it, and the map
+// has its services in words. A place has no team, since its first services' would stay on the alert as others join.
+func pagingAsOne(a *api.OutagesAnswer) (outages []api.Outage, causes map[string]string) {
+	if a == nil {
+		return nil, nil
+	}
+	members := map[string][]string{}
+	for _, o := range a.Outages {
+		if o.PagesAs != "" {
+			place := o
+			place.Service, o.Pages = o.PagesAs, false
+			outages, members[o.PagesAs] = append(outages, place), append(members[o.PagesAs], o.Service)
+		}
+		outages = append(outages, o)
+	}
+	causes = map[string]string{}
+	for place, names := range members {
+		causes[place] = "These fail there: " + withTeams(a, names) + "."
+	}
+	return outages, causes
+}
+
+// suspects says in words which other services' fault would give the same calls.
+func suspects(a *api.OutagesAnswer, services []string) string {
+	if len(services) == 0 {
+		return ""
+	}
+	return "The calls would be the same if the fault were in " + withTeams(a, services) + "."
+}
+
+func withTeams(a *api.OutagesAnswer, services []string) string {
+	names := slices.Compact(slices.Sorted(slices.Values(services)))
+	for i, name := range names {
+		if team := a.Labels[name].Team; team != "" {
+			names[i] += " (" + team + ")"
+		}
+	}
+	if n := len(names) - namedServices; n > 0 {
+		names = append(names[:namedServices], fmt.Sprintf("and %d more", n))
+	}
+	return strings.Join(names, ", ")
+}
+
 // failingServices returns one ongoing outage of each service, gravest first: the earliest of
 // its gravest, with the regions of all that are as grave.
-func failingServices(a *api.OutagesAnswer) (services []api.Outage) {
-	if a == nil {
-		return nil
-	}
-	ongoing := slices.DeleteFunc(slices.Clone(a.Outages), func(o api.Outage) bool { return !o.Until.IsZero() })
+func failingServices(outages []api.Outage) (services []api.Outage) {
+	ongoing := slices.DeleteFunc(outages, func(o api.Outage) bool { return !o.Until.IsZero() && !o.Pages })
 	slices.SortStableFunc(ongoing, func(a, b api.Outage) int { return a.Since.Compare(b.Since) })
 	slices.SortStableFunc(ongoing, func(a, b api.Outage) int { return gravity(&b) - gravity(&a) })
 	place := map[string]int{}

@@ -33,9 +33,9 @@ func TestAServiceHasOneSeriesWhichIsARootOnlyIfItPages(t *testing.T) {
 	a.Labels, a.Partial = map[string]api.Labels{"db": {Team: "data"}}, true
 	want := []string{
 		`expected{service="tracing"} 1`,
-		`service_info{outage="first",regions="east,west",service="db",team="data",tier=""} 1`,
-		`service_info{outage="fresh",regions="",service="cart",team="",tier=""} 1`,
-		`service_info{outage="old",regions="",service="tracing",team="",tier=""} 1`,
+		`service_info{cause="",outage="first",regions="east,west",service="db",team="data",tier=""} 1`,
+		`service_info{cause="",outage="fresh",regions="",service="cart",team="",tier=""} 1`,
+		`service_info{cause="",outage="old",regions="",service="tracing",team="",tier=""} 1`,
 		`since_timestamp_seconds{root="false",service="cart",severity="critical"} 50`,
 		`since_timestamp_seconds{root="false",service="tracing",severity="warning"} 10`,
 		`since_timestamp_seconds{root="true",service="db",severity="critical"} 30`,
@@ -46,6 +46,14 @@ func TestAServiceHasOneSeriesWhichIsARootOnlyIfItPages(t *testing.T) {
 	}
 	if got := scrapeFailing(nil); !slices.Equal(got, []string{"up 0"}) {
 		t.Errorf("with no answer: %q", got)
+	}
+}
+
+func TestAnAlertNamesTheOtherSuspectsWithTheirTeams(t *testing.T) {
+	a := api.OutagesAnswer{Outages: []api.Outage{{Service: "db", Severity: api.Critical, Root: true, Pages: true, OrRoot: []string{"lb", "pay"}}}}
+	a.Labels = map[string]api.Labels{"pay": {Team: "money"}}
+	if got := scrapeFailing(&a)[0]; !strings.Contains(got, `cause="The calls would be the same if the fault were in lb, pay (money)."`) {
+		t.Error(got)
 	}
 }
 

@@ -60,9 +60,7 @@ func (s *Server) takeMessage(st *stream, frame []byte, now time.Time) bool {
 		s.takeQuery(st, m.Batch)
 		return true
 	}
-	if !st.wake() {
-		return false
-	}
+	st.wake()
 	a, kind := st.account, m.Kind
 	g := s.gateOf(a.ask.Slot)
 	if g.used = true; kind < flowKinds {

@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
@@ -12,6 +13,9 @@ import (
 // maxRequesters bounds the connections that are not streams, at up to 40 kB each. It fits a whole
 // fleet of 20,000 probes on one node, with their readers.
 const maxRequesters = 1 << 15
+
+// turn is how long a new connection keeps its place while streams at work have all the others. It fits a handshake and a batch.
+const turn = 250 * time.Millisecond
 
 // The lines of a crowd.
 const (
@@ -71,13 +75,16 @@ func Track(conn net.Conn, state http.ConnState) {
 func (c *crowd) admit(s *socket) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	for c.isTakingTurnsLocked() { // The others wait in the kernel's queue, which takes no files.
+		c.mu.Unlock()
+		time.Sleep(time.Millisecond)
+		c.mu.Lock()
+	}
+	s.admitted = time.Now()
 	if tooManyRequesters := c.lines[idle].len+c.lines[asking].len >= c.maxRequesters; tooManyRequesters || c.open >= c.maxOpen {
-		longest := &c.lines[idle]
-		if c.lines[asking].len > longest.len {
-			longest = &c.lines[asking]
-		}
-		if c.lines[resting].len > longest.len && !tooManyRequesters {
-			longest = &c.lines[resting]
+		longest := c.longestLocked(resting)
+		if tooManyRequesters {
+			longest = c.longestLocked(asking)
 		}
 		longest.first.shutdown()
 		c.removeLocked(longest.first)
@@ -96,11 +103,31 @@ func (c *crowd) move(s *socket, line int) {
 	}
 }
 
+func (c *crowd) isFullOfWorkLocked() bool {
+	return c.open-c.lines[idle].len-c.lines[asking].len-c.lines[resting].len >= c.maxWorking
+}
+
+// isTakingTurnsLocked reports whether all places are taken, by streams at work and by connections whose turn is not over.
+func (c *crowd) isTakingTurnsLocked() bool {
+	return c.open >= c.maxOpen && c.isFullOfWorkLocked() && time.Since(c.longestLocked(resting).first.admitted) < turn
+}
+
+// longestLocked returns the longest line up to a last one.
+func (c *crowd) longestLocked(last int) *line {
+	longest := &c.lines[idle]
+	for i := asking; i <= last; i++ {
+		if c.lines[i].len > longest.len {
+			longest = &c.lines[i]
+		}
+	}
+	return longest
+}
+
 // work takes a stream out of its line, unless too many are at work.
 func (c *crowd) work(s *socket) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.open-c.lines[idle].len-c.lines[asking].len-c.lines[resting].len >= c.maxWorking {
+	if c.isFullOfWorkLocked() {
 		c.ended++
 		return false
 	}

@@ -32,6 +32,8 @@ type stream struct {
 	mu     sync.Mutex
 	closed bool // Its descriptor may belong to another stream by now.
 	out    []byte
+	// passing says that it ends once its batches have their answers.
+	passing bool
 	// flying counts the batches that have had no answer, and queries those.
 	flying, queries int
 	// account is nil in the protocol without credit.
@@ -46,10 +48,14 @@ func newStream(s *Server, conn net.Conn, sock *socket, grant *access.Grant, onCr
 	return st
 }
 
-// wake keeps a stream that has sent a batch from making way for others. It returns false if the stream must end.
-func (st *stream) wake() bool {
-	st.working = st.working || st.sock.crowd.work(st.sock)
-	return st.working || st.refuse(api.CodeUnavailable, "this node has as many streams at work as its open files allow")
+// wake keeps a stream that has sent a batch from making way for others. If there is no room for that, it has its turn, and ends.
+func (st *stream) wake() {
+	if !st.working {
+		st.working = st.sock.crowd.work(st.sock)
+		st.mu.Lock()
+		defer st.mu.Unlock()
+		st.passing = !st.working
+	}
 }
 
 func (st *stream) flush() {
@@ -62,7 +68,7 @@ func (st *stream) flush() {
 // query. If a sender leaves more unread, the stream ends.
 func (st *stream) flushLocked() {
 	if !st.closed && len(st.out) > 0 {
-		if _, err := st.conn.Write(st.out); err != nil {
+		if _, err := st.conn.Write(st.out); err != nil || st.passing && st.flying == 0 {
 			_ = syscall.Shutdown(st.fd, syscall.SHUT_RDWR) // The loop sees this, and drops the stream.
 		}
 	}
@@ -151,9 +157,7 @@ func (s *Server) takeFrames(st *stream, data []byte, now time.Time) (rest []byte
 
 // takeBatch takes a frame of a stream without credit.
 func (s *Server) takeBatch(st *stream, batch []byte, now time.Time) bool {
-	if !st.wake() {
-		return false
-	}
+	st.wake()
 	st.mu.Lock()
 	st.flying++
 	early := st.flying > 1

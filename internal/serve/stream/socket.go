@@ -70,7 +70,8 @@ type socket struct {
 	greeted       bool
 	hasTurn, free atomic.Bool
 
-	crowd *crowd
+	crowd    *crowd
+	admitted time.Time
 	standing
 	closed atomic.Bool
 }

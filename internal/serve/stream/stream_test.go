@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
@@ -197,22 +198,52 @@ func TestIdleConnectionsOfAnyKindMakeWayAndAStreamAtWorkStays(t *testing.T) {
 	}
 }
 
-func TestStreamsAtWorkLeaveRoomForAHealthCheck(t *testing.T) {
+func TestStreamsBeyondTheFilesTakeTurnsAndLeaveRoomForAHealthCheck(t *testing.T) {
 	t.Parallel()
 	n := echo()
 	n.files = 4
 	dial := serve(t, n, false, oldProtocol)
-	send := func() api.Code {
+	send := func(conn net.Conn) {
+		t.Helper()
+		_, _ = conn.Write(wire.AppendFrame(nil, nil))
+		if got := readReply(conn); got.Code != api.CodeInvalid {
+			t.Fatalf("a stream got %v", got)
+		}
+	}
+	crowd := n.streams.crowd
+	atWork := func() (working int, isFull bool) {
+		crowd.mu.Lock()
+		defer crowd.mu.Unlock()
+		return crowd.open - crowd.lines[idle].len - crowd.lines[asking].len - crowd.lines[resting].len, crowd.isFullOfWorkLocked()
+	}
+	for range 3 * n.files {
+		send(dial())
+		if working, _ := atWork(); working > crowd.maxWorking {
+			t.Fatalf("%d streams are at work", working)
+		}
+	}
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		if _, isFull := atWork(); !isFull {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatal("the first two never made way")
+		}
+	}
+}
+
+func TestAStreamWithNoPlaceEndsOnceItHasItsAnswer(t *testing.T) {
+	t.Parallel()
+	n := echo()
+	n.files = 1 // None may be at work.
+	dial := serve(t, n, false, oldProtocol)
+	for range 3 {
 		conn := dial()
 		_, _ = conn.Write(wire.AppendFrame(nil, nil))
-		return readReply(conn).Code
-	}
-	if got := fmt.Sprint(send(), send(), send()); got != fmt.Sprint(api.CodeInvalid, api.CodeInvalid, api.CodeUnavailable) {
-		t.Fatalf("three streams got %s", got)
-	}
-	for deadline := time.Now().Add(time.Minute); send() != api.CodeInvalid; time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("the first two never made way")
+		if got := readReply(conn); got.Code != api.CodeInvalid {
+			t.Fatalf("a stream got %v", got)
+		}
+		if _, err := conn.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
+			t.Fatalf("after its answer, it gave %v", err)
 		}
 	}
 }

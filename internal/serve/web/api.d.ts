@@ -20,19 +20,19 @@ declare namespace api {
   interface Coverage {
     from: string; to: string; settled_before: string; as_of: string; stale: boolean; partial: boolean; watched_seconds: number;
     warnings: Warning[]; awaited: Awaited[]; windows: Window[]; patterns?: Pattern[]; parking?: Parking; as_dialled?: boolean;
-    service_labels?: Record<string, Labels>;
+    service_labels?: Record<string, Labels>; ranges?: Record<string, string[]>;
   }
 
-  interface Logged { requests?: number; errors?: number }
+  interface Logged { requests?: number; errors?: number; slow?: number; sampled?: number }
   interface Pair { caller: string; callee: string }
   interface Edge extends Logged {
-    likely?: Likely; regions?: RegionFlows[]; parked_flows?: number; last_known?: boolean;
+    likely?: Likely; regions?: RegionFlows[]; parked_flows?: number; parked_requests?: number; last_known?: boolean;
     caller: string; callee: string; via: string[]; flows: number; failed: number; provisional_flows: number;
     provisional: boolean; confirmed: boolean; unresolved: boolean; first_seen: string; last_seen: string; unrelayed_by?: string; latest?: Latest;
     no_backend?: number; request_rate?: number; latest_requests?: Latest;
   }
   interface Relay extends Logged {
-    regions?: RegionFlows[]; parked_flows?: number; last_known?: boolean; request_rate?: number;
+    regions?: RegionFlows[]; parked_flows?: number; parked_requests?: number; last_known?: boolean; request_rate?: number;
     caller: string; callee: string; flows: number; failed: number; provisional: boolean; confirmed: boolean;
   }
   interface PossibleCaller { caller: string; callee?: string; via: string; reason: "unresolved" | "witnessed" | "undirected"; failed?: boolean; logged?: boolean; unlikely?: boolean }
@@ -43,7 +43,7 @@ declare namespace api {
     since: string; last_failed?: string; confirmed: boolean; front?: boolean; relay?: boolean; behind?: string[]; total_behind?: number;
     inconclusive?: boolean; onward?: string[][]; outage?: string; expected?: string;
     unrecovered?: boolean; ended?: string; or_earlier?: boolean; spared?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
-    recent_requests?: number; recent_errors?: number; by_requests?: boolean;
+    recent_requests?: number; recent_errors?: number; recent_slow?: number; kind?: "slow"; by_requests?: boolean;
   }
   interface Failures {
     failing: Failing[]; total_failing: number; total_ongoing: number; total_inconclusive: number; total_failing_unconfirmed: number;
@@ -65,28 +65,34 @@ declare namespace api {
 
   interface Point extends Logged { start: string; end: string; state: WindowState; flows: number; failed: number; watched_seconds: number }
   interface Series { caller: string; callee: string; flows: number[]; failed: number[]; requests?: number[]; errors?: number[] }
-  interface SeriesAnswer extends Coverage { points: Point[]; series: Series[]; relays?: Series }
+  interface Deploy { service: string; version: string; previous: string; since: string; region?: string }
+  interface Deploys { deploys?: Deploy[]; total_deploys?: number }
+  interface Place { node?: string; zone?: string; region?: string }
+  interface VersionFailures { version: string; failed: number; workloads: number }
+  interface OutageDeploy { version: string; since: string; confined: boolean; versions: VersionFailures[] }
+  interface Cause { deploy?: OutageDeploy; shared?: Place; shared_by?: number; pages_as?: string }
+  interface SeriesAnswer extends Coverage, Deploys { points: Point[]; series: Series[]; relays?: Series }
 
   interface Depth { depth: number; confirmed: number; doubtful: number }
   interface Dependent extends Logged {
     service: string; depth: number; path: string[]; certainty: Certainty; likely?: Likely; flows: number; failed: number;
     dependence?: number; trouble?: "failing" | "hit" | "quiet"; recent_flows?: number; recent_failed?: number; behind?: string;
-    recent_requests?: number; recent_errors?: number;
+    recent_requests?: number; recent_errors?: number; recent_slow?: number;
   }
   interface Hub extends Dependent { beyond: number; failing_beyond: number }
   interface Ranking {
     services: Dependent[]; total: number; hubs: Hub[]; total_hubs: number; beyond_hubs: number; faint: number; likely_ghosts: number; depths: number[]; unlikely?: number;
   }
-  type Excuse = "caller_left" | "probe_stopped" | "skips_windows" | "rerouted";
+  type Excuse = "caller_left" | "probe_stopped" | "skips_windows" | "rerouted" | "turned_away" | "late_relays";
   interface Victim {
     caller: string; via: string[]; region?: string; since: string; until?: string; calls: number; failed?: number;
     relay?: boolean; rejected_at?: string; ports?: number[]; expected?: string;
   }
-  interface Outage {
+  interface Outage extends Cause {
     id: string; service: string; kind: "failing" | "unrelayed" | "slow"; since: string; until?: string; state: "provisional" | "final";
     severity: "critical" | "warning"; root: boolean; pages: boolean; caused_by?: string[]; regions: string[];
     calls: number; failed: number; by_requests?: boolean; unwatched_since?: string; not_seen_to_recover?: boolean;
-    released?: boolean; unready?: boolean; closed_port?: boolean; excuse?: Excuse; coarse?: boolean; victims: Victim[]; total_victims: number;
+    or_root?: string[]; may_be_root?: boolean; released?: boolean; unready?: boolean; closed_port?: boolean; excuse?: Excuse; coarse?: boolean; victims: Victim[]; total_victims: number;
   }
   interface OutagesAnswer extends Coverage { outages: Outage[]; total: number; withdrawn?: boolean; connections_only: boolean }
   interface BlastAnswer extends Coverage, Failures {
@@ -101,7 +107,7 @@ declare namespace api {
     provisional: boolean; confirmed: boolean; in_settled: boolean; latest?: Latest;
   }
   interface DoubtfulChanges { total_likely_real: number; total_likely_ghosts: number; total_new: number; total_vanished: number; total_changed: number; new: Change[]; vanished: Change[]; changed: Change[] }
-  interface ChangesAnswer extends Coverage, Failures {
+  interface ChangesAnswer extends Coverage, Failures, Deploys {
     base_from: string; base_to: string; base_watched_seconds: number; total_new: number; total_vanished: number; total_changed: number;
     new: Change[]; vanished: Change[]; changed: Change[]; doubtful: DoubtfulChanges;
   }

@@ -3,11 +3,13 @@ package web_test
 import (
 	"context"
 	"encoding/json"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/netip"
 	"net/url"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -19,6 +21,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/serve/batch"
 	"github.com/leasemap/leasemap/internal/testkit/browsertest"
 	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
@@ -43,9 +46,28 @@ func (s scene) past() string {
 // gate returns the address of a server that stands in front of a node.
 func (s scene) gate(serve func(w http.ResponseWriter, r *http.Request, node http.Handler)) string {
 	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.cluster.Addr(0)})
-	gate := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(w, r, node) }))
+	gate := httptest.NewServer(oneByOne(func(w http.ResponseWriter, r *http.Request) { serve(w, r, node) }))
 	s.Cleanup(gate.Close)
 	return gate.URL
+}
+
+// oneByOne shows a handler each question of a batch as a request of its own.
+func oneByOne(serve http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		all, atOnce, err := batch.Parse(r)
+		if r.URL.Path != batch.Path || err != nil {
+			serve(w, r)
+			return
+		}
+		batch.Serve(w, all, atOnce, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			got := httptest.NewRecorder()
+			serve(got, r)
+			maps.Copy(w.Header(), got.Header())
+			w.Header().Set("Content-Length", strconv.Itoa(got.Body.Len()))
+			w.WriteHeader(got.Code)
+			_, _ = got.Body.WriteTo(w)
+		}))
+	}
 }
 
 func refuse(w http.ResponseWriter, code api.Code, message string) {
@@ -85,6 +107,7 @@ func TestInBrowser(t *testing.T) {
 		{"changes, blast radius and hops", otherTabs},
 		{"an outage shows its victims", outageShowsVictims},
 		{"an empty list is no all-clear", noAllClear},
+		{"a warning says what to do, and a usual list raises no alarm", warningsCanBeActedOn},
 		{"an address in two networks", twoNetworks},
 		{"a ghost comes, is explained and goes", ghostComesAndGoes},
 		{"near equals keep their places", rowsHoldStill},
@@ -229,6 +252,38 @@ func noAllClear(s scene) {
 
 	page = s.open("?service=storefront" + s.past())
 	page.WantAll("#callers .empty", "No callers in this range.")
+}
+
+func warningsCanBeActedOn(s scene) {
+	page := s.open("?service=chekout" + s.past())
+	page.WantTrue(`[...document.querySelectorAll(".warning details.advice")].some(advice => advice.textContent.startsWith("What to doCheck the spelling"))`)
+
+	page = s.open("?service=checkout&view=blast&depth=5" + s.past())
+	page.WantText("#blast-ranked", "cart")
+	page.Click(".tabs a:first-child")
+	page.WantText(".tabs", "within 5 calls")
+	page.Resize(browsertest.Phone)
+	page.WantTrue(`(why => why?.height > 23 && document.querySelector("#confirmed-callers .hide").getBoundingClientRect().left - why.right > 5)(
+		document.querySelector("#confirmed-callers .why")?.getBoundingClientRect())`)
+
+	// This fleet's sources stand still, so its answers get only the warnings of a healthy one in a redeploy.
+	page = browsertest.Open(s.browser, s.T, s.gate(func(w http.ResponseWriter, r *http.Request, node http.Handler) {
+		got := httptest.NewRecorder()
+		r.Header.Del("Accept-Encoding")
+		node.ServeHTTP(got, r)
+		body := got.Body.Bytes()
+		var answer map[string]any
+		if json.Unmarshal(body, &answer) == nil && answer["warnings"] != nil {
+			answer["warnings"] = []api.Warning{{Code: api.WarnLeasesPending, Message: "Pending."}, {Code: api.WarnAddressChurn, Message: "Churn."}}
+			answer["stale"], answer["partial"], answer["awaited"] = false, false, nil
+			body, _ = json.Marshal(answer)
+		}
+		w.Header().Set("Content-Type", got.Header().Get("Content-Type"))
+		w.WriteHeader(got.Code)
+		_, _ = w.Write(body)
+	})+"?service=zones"+s.past())
+	page.WantText("#callees .empty", "No callees so far")
+	page.WantAll(".warning, #callees .caveat")
 }
 
 func twoNetworks(s scene) {
@@ -409,7 +464,7 @@ func tokenIsAskedFor(s scene) {
 	page.WantText(".health:is(.healthy, .silent)", "") // The fleet's lease source is silent once the fleet is a minute old.
 	revoked.Store(true)
 	page.WantText("h1", "That token was refused")
-	page.WantAll(".health", "Cluster unknown")
+	page.WantAll(".health", "Map unknown")
 }
 
 func lostNode(s scene) {
@@ -424,7 +479,7 @@ func lostNode(s scene) {
 	paused.WantText(".warning.grave", "does not answer")
 	page.WantText(".warning a", s.cluster.Addr(1))
 	page.WantAll(".mode", "waiting")
-	page.WantAll(".health", "Cluster unknown")
+	page.WantAll(".health", "Map unknown")
 	page.WantText(".outdated #confirmed-callers", "cart")
 
 	check(s.T, s.cluster.Start(0))

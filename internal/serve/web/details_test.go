@@ -120,7 +120,7 @@ func pauseHidesNoHang(s scene) {
 	page.WantText("main", "Out of date")
 	page.Press("p")
 	page.WantAll(".mode", "paused")
-	page.WantAll(".health", "Cluster unknown")
+	page.WantAll(".health", "Map unknown")
 }
 
 func tokenForm(s scene) {

@@ -152,7 +152,9 @@ func noAlarmWithoutVictims(s scene) {
 	page.WantRows("failing-callers", "cache-proxy")
 	page.WantRows("spared-callers", "shop")
 	page.WantAll("#hit-callers, #confirmed-callers .failure")
-	s.open("?service=mail&since=1h").WantRows("hit-earlier-callers", "shop")
+	page = s.open("?service=mail&since=1h")
+	page.WantRows("hit-earlier-callers", "shop")
+	page.WantText("#hit-earlier-callers td:nth-child(3)", ":") // When it ended.
 }
 
 func stoppedCallerIsOneChange(s scene) {
@@ -212,7 +214,7 @@ func totalOutageShowsSoon(s scene) {
 		selector, text string
 	}
 	awaited := []sign{
-		{calls, "#failing-callers td .name", "login"}, {calls, "#failing-callers .failure", "all of its newest calls"}, {blast, ".box.failing .name", "login"},
+		{calls, "#failing-callers td .name", "login"}, {calls, "#failing-callers .failure", "all of its newest calls fail"}, {blast, ".box.failing .name", "login"},
 	}
 	for ; len(awaited) > 0; time.Sleep(tick) {
 		awaited = slices.DeleteFunc(awaited, func(want sign) bool {

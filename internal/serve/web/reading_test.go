@@ -155,7 +155,7 @@ func twoLostNodes(s scene) {
 	paused.Press("p")
 	check(s.T, s.cluster.Kill(1))
 	check(s.T, s.cluster.Kill(2))
-	paused.WantAll(".health", "Cluster unhealthy")
+	paused.WantAll(".health", "Map unhealthy")
 	paused.WantAll(".mode", "paused")
 	live.WantText(".mode:is(.stale, .partial)", "")
 

@@ -45,9 +45,11 @@ func otherFailuresHaveRows(s scene) {
 
 func lateAnswersAreStale(s scene) {
 	page := s.open("?service=db")
-	page.WantTrue(`(window.real ??= fetch, window.fetch = async (...request) => {
-		const response = await real(...request);
-		return response.headers.has("` + api.FreshHeader + `") ? new Response(response.body, { headers: { "` + api.FreshHeader + `": "-1" } }) : response;
+	// By the page's clock, each response takes 6 s more to arrive.
+	page.WantTrue(`(window.real ??= { fetch, now: performance.now.bind(performance), late: 0 }, performance.now = () => real.now() + real.late, window.fetch = async (...request) => {
+		const response = await real.fetch.call(window, ...request);
+		real.late += 6000;
+		return response;
 	}, true)`)
 	page.WantText("main", "slow to arrive")
 	page.Close()

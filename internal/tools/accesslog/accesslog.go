@@ -85,7 +85,11 @@ type entry struct {
 	client, middlebox, backend netip.AddrPort
 	status                     int64
 	upstream                   string
-	sidecar                    bool
+	sidecar, interrupted       bool
+	// unanswered says that the proxy made the status itself, for want of a reply, though it is none of [isGateways].
+	unanswered bool
+	// connection is nginx's number for the client's, with a star before it.
+	connection string
 }
 
 // A Parser reads the lines of one log, in order.
@@ -96,11 +100,14 @@ type Parser struct {
 	Middlebox, Local netip.Addr
 	// Check, if set, may refuse a request, whose line is then unreadable.
 	Check func(wire.Request) error
+	// Answers is made by the first line, if it is nil.
+	Answers *Answers
 	Memory
 	Tally
 
-	// routes has a hash of each of Traefik's routers with each service that has given it a good reply.
-	routes map[uint64]bool
+	// served has nginx's latest requests, and returned counts all.
+	served   []served
+	returned int
 	// stamp is the last time in whole seconds that was read, and stamped is its value.
 	stamp   string
 	stamped time.Time
@@ -113,10 +120,15 @@ type Memory struct {
 	// Gateway says that an Istio log's last line with a backend was a gateway's. Pod is the address that an Envoy calls on from.
 	Gateway bool       `json:"gateway,omitempty"`
 	Pod     netip.Addr `json:"pod,omitzero"`
+	// Breaks are those in nginx's error log that no request has had yet.
+	Breaks []replyBreak `json:"breaks,omitempty"`
 }
 
 // Parse reads a line, and adds it to the tally. It returns false and no error for one that stands for no request, such as a diagnostic.
 func (p *Parser) Parse(line string) (wire.Request, bool, error) {
+	if p.Answers == nil {
+		p.Answers = new(Answers)
+	}
 	line, wrapped, err := p.unwrap(strings.TrimLeft(line, "\x00\ufeff"))
 	if line = strings.TrimSpace(line); err == nil && line == "" {
 		return wire.Request{}, false, nil
@@ -162,9 +174,12 @@ func (p *Parser) read(line string, wrapped bool) (wire.Request, error) {
 	case err != nil:
 		return wire.Request{}, err
 	}
-	r, err := p.request(e, wrapped)
+	r, err := p.request(&e, wrapped)
 	if err == nil && p.Check != nil {
 		err = p.Check(r)
+	}
+	if err == nil {
+		p.noteServed(&e, wrapped)
 	}
 	return r, err
 }
@@ -227,7 +242,7 @@ func fromNetwork(e entry, err error) (entry, error) {
 	return e, err
 }
 
-func (p *Parser) request(e entry, wrapped bool) (wire.Request, error) {
+func (p *Parser) request(e *entry, wrapped bool) (wire.Request, error) {
 	if !e.middlebox.IsValid() {
 		own := p.Middlebox
 		if !own.IsValid() && !wrapped {
@@ -246,8 +261,10 @@ func (p *Parser) request(e entry, wrapped bool) (wire.Request, error) {
 	if e.status < 0 || e.status > api.MaxStatus {
 		return wire.Request{}, fmt.Errorf("%d is no status", e.status)
 	}
+	p.takeBreak(e)
 	r := api.Request{
-		Time: e.end, Src: e.client, Dst: e.middlebox, Backend: e.backend, Status: uint16(e.status), Sidecar: e.sidecar,
+		Interrupted: e.interrupted,
+		Time:        e.end, Src: e.client, Dst: e.middlebox, Backend: e.backend, Status: uint16(e.status), Sidecar: e.sidecar,
 		Seconds: e.took.Seconds(), PrecisionSeconds: e.precision.Seconds(),
 	}
 	if err := r.Check(); err != nil {
@@ -257,6 +274,7 @@ func (p *Parser) request(e entry, wrapped bool) (wire.Request, error) {
 	if e.upstream != none {
 		converted.Upstream = wire.UpstreamID([]byte(e.upstream))
 	}
+	converted.SilentSeconds = p.Answers.silence(&converted, e.unanswered)
 	return converted, nil
 }
 

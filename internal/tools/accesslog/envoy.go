@@ -179,7 +179,7 @@ func (p *Parser) envoy(f *envoyLine, istio bool) (entry, error) {
 		took: r.milliseconds(f[envoyTook]), precision: 2 * time.Millisecond, status: f.outcome(r.number(f[envoyStatus])), upstream: f[envoyCluster],
 		client: r.envoyAddress(cmp.Or(f[envoyPeer], f[envoyClient])), middlebox: r.envoyAddress(f[envoyCalled]), backend: r.envoyAddress(f[envoyBackend]),
 	}
-	e.end = r.time(time.RFC3339Nano, f[envoyStart]).Add(e.took)
+	e.end, e.unanswered = r.time(time.RFC3339Nano, f[envoyStart]).Add(e.took), f.has("UF", "UC", "UR", "UO")
 	own := r.envoyAddress(f[envoyOwn]).Addr()
 	if r.err != nil {
 		return e, r.err

@@ -25,7 +25,7 @@ func (p *Parser) haproxyText(line string) (entry, error) {
 	head, _ = cutLast(head, " ")
 	head, _ = cutLast(head, " ")
 	_, state := cutLast(head, " ")
-	e.status = haproxyOutcome(r.number(f[6]), state)
+	e.status, e.unanswered = haproxyOutcome(r.number(f[6]), state), !strings.HasPrefix(state, "--")
 	return fromNetwork(e, r.err)
 }
 

@@ -9,13 +9,17 @@ import (
 	"time"
 )
 
-const nginxRemedy = `Add these lines to nginx's http block, and follow that file. A server or location with an access_log of its own needs the second too:
-log_format leasemap 'leasemap="$msec $request_time $realip_remote_addr $server_addr $server_port $status $proxy_host $upstream_addr | $upstream_status | $limit_req_status $limit_conn_status $upstream_http_grpc_status $upstream_trailer_grpc_status"';
-access_log /var/log/nginx/leasemap.log leasemap;`
+const nginxRemedy = `Add these lines to nginx's http block, and follow that file. A server or location with an access_log of its own needs the second too, and likewise the third. That replaces an error_log outside the block, so repeat yours beside it:
+log_format leasemap 'leasemap="$msec $request_time $realip_remote_addr $server_addr $server_port $status $proxy_host $upstream_addr | $upstream_status | $limit_req_status $limit_conn_status $upstream_http_grpc_status $upstream_trailer_grpc_status *$connection"';
+access_log /var/log/nginx/leasemap.log leasemap;
+error_log /var/log/nginx/leasemap.log error;`
 
 const timeLocal = "02/Jan/2006:15:04:05 -0700"
 
 func (p *Parser) nginxText(line string) (entry, error) {
+	if p.noteBreak(line) {
+		return entry{}, noRequest
+	}
 	var f [8]string
 	if marked(line, f[:]) != nil {
 		return p.ingressNginx(line)
@@ -84,11 +88,14 @@ func culprit(status int64, statuses string, groups int) int {
 	return slices.IndexFunc(ends, func(end string) bool { return end < "100" || end >= "400" })
 }
 
-// takeMark takes the verdict of limit_req or limit_conn, or a gRPC status.
+// takeMark takes the verdict of limit_req or limit_conn, a gRPC status, or the connection.
 func (e *entry) takeMark(mark string) {
-	if mark == "REJECTED" {
+	switch {
+	case strings.HasPrefix(mark, "*"):
+		e.connection = mark
+	case mark == "REJECTED":
 		e.status, e.backend, e.upstream = http.StatusTooManyRequests, netip.AddrPort{}, none
-	} else if isGRPCFault(mark) {
+	case isGRPCFault(mark):
 		e.status = broken(e.status)
 	}
 }

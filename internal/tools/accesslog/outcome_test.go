@@ -77,7 +77,20 @@ func TestNginxBlamesTheServerThatMadeTheStatus(t *testing.T) {
 		return `{"msec":"1799496001.100","request_time":0.002,"status":503,` + members + `}`
 	}
 	const page, checkout = "upstream-default-backend", "shop-checkout-9000"
+	broke := func(level, what string) string {
+		return `2027/01/09 13:00:01 [` + level + `] 8#8: *9 ` + what + ` while reading upstream, client: 10.1.0.11, server: , request: "GET /pay HTTP/1.1", upstream: "http://10.1.0.21:9000/pay"`
+	}
+	died, whole := broke("error", "upstream prematurely closed connection"), ingress(200, checkout, "10.1.0.21:9000", "200")
 	check(t, "nginx",
+		when("a reply that broke off", "web > ingress > checkout failed for "+checkout, died, whole),
+		when("the reply after that", "web > ingress > checkout", died, whole, whole),
+		when("a reply long after a break", "web > ingress > checkout", died, ingress(200, checkout, "10.1.0.25:80", "200"), strings.Replace(whole, "12:00:01", "12:01:02", 1)),
+		when("a break on this connection", "web > ingress > checkout failed for pool", died, marked("200 pool 10.1.0.21:9000 | 200 | - - - - *9")),
+		when("a break on another connection", "web > ingress > checkout", died, marked("200 pool 10.1.0.21:9000 | 200 | - - - - *4")),
+		when("a break that is told late", "web > ingress > checkout failed for pool", marked("200 pool 10.1.0.21:9000 | 200 | - - - - *9"), died, marked("200 pool 10.1.0.21:9000 | 200 | - - - - *4")),
+		when("a late break with a forwarded client", "web > ingress > checkout failed for pool", marked("200 pool 10.1.0.21:9000 | 200 | - - - - *9"),
+			strings.Replace(died, "10.1.0.11", "192.0.2.1", 1), marked("200 pool 10.1.0.21:9000 | 200 | - - - - *4")),
+		when("a reply that was buffered", "web > ingress > checkout", broke("warn", "an upstream response is buffered to a temporary file"), whole),
 		when("an error page", "web > ingress > checkout failed", ingress(503, page, "10.1.0.21:9000 : 10.1.0.24:8080", "503 : 503")),
 		when("a retry and a page", "web > ingress > checkout failed", ingress(502, page, "10.1.0.25:9000, 10.1.0.21:9000 : 10.1.0.24:8080", "502, 502 : 502")),
 		when("a page for 404", "web > ingress > checkout", ingress(404, page, "10.1.0.21:9000 : 10.1.0.24:8080", "404 : 404")),
@@ -211,4 +224,29 @@ func TestIstiosLinesAreReadByTheProxyThatWroteThem(t *testing.T) {
 		mesh("a refusal in an unknown pod", leftOut(undirected), meshLine{outcome: "400 DPE", backend: none, cluster: none, own: none}),
 		mesh("a forwarded client in an unknown pod", leftOut(unreadable), forwarded),
 		mesh("a forwarded client in a known pod", atService, twin, forwarded))
+}
+
+func TestAnUnansweredRequestSaysSinceWhenItsBackendIsSilent(t *testing.T) {
+	for _, c := range []struct {
+		format                 Format
+		line                   string
+		good, own, unconnected string
+	}{
+		{"nginx", `leasemap="17994960%02d.100 0.002 10.1.0.11 10.1.0.2 80 %s pool 10.1.0.21:9000"`, "200", "503", "502"},
+		{"haproxy", `a b %[2]s 1/1/0/0/0 0/0 leasemap="17994960%02[1]d.100 0 0 10.1.0.11 10.1.0.2 80 503 10.1.0.21 9000 pool"`, "----", "----", "SC--"},
+		{"traefik", `{"StartUTC":"2027-01-09T12:00:%02d.1Z","Duration":5,"ClientAddr":"10.1.0.11:5","DownstreamStatus":%s,"ServiceAddr":"10.1.0.21:80"}`, "200", "503", "504"},
+		{"envoy", `leasemap="2027-01-09T12:00:%02d.100Z 4 HTTP/2 503 10.1.0.11:5 10.1.0.2:443 - 10.1.0.21:9000 pool | %s - -"`, "-", "-", "URX,UF"},
+	} {
+		p := &Parser{Format: c.format, Middlebox: netip.MustParseAddr("10.1.0.2")}
+		var got []uint32
+		for i, outcome := range []string{c.unconnected, c.good, c.unconnected, c.unconnected, c.own, c.unconnected} {
+			r, ok, err := p.Parse(fmt.Sprintf(c.line, 10*i, outcome))
+			if got = append(got, r.SilentSeconds); !ok {
+				t.Fatalf("%s: %v", c.format, err)
+			}
+		}
+		if want := []uint32{0, 0, 11, 21, 0, 11}; !slices.Equal(got, want) {
+			t.Errorf("%s: the silences are %v, want %v", c.format, got, want)
+		}
+	}
 }

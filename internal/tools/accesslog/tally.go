@@ -33,7 +33,7 @@ var remarkTexts = [remarks]string{
 	undirected:     "requests that a sidecar refused before any route, left out since they may be inbound",
 	unreadable:     "lines that can't be read, left out",
 	namedServer:    "requests to a server that is given by name, counted with no backend",
-	brokenOff:      "replies that broke off, counted as good since the line is the same if the client left",
+	brokenOff:      "replies that broke off, counted as no errors since the line is the same if the client left, with a warning on answers",
 	maybeErrorPage: "failed requests whose server may only have made the error page, counted with no backend",
 	noFlags:        "HTTP/2 requests with no response flags, whose gRPC failures count as good",
 }

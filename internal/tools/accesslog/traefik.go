@@ -69,10 +69,11 @@ func (p *Parser) traefikObject(line string) (entry, error) {
 		p.lines[namedServer]++
 	case !isAddress:
 		e.backend = netip.AddrPort{}
-	case p.mayBeErrorPage(&f, e.status):
+	case p.mayBeErrorPage(&f, e.status, e.end):
 		e.backend = netip.AddrPort{}
 		p.lines[maybeErrorPage]++
 	case f[traefikOrigin] == "0" && e.status >= http.StatusOK && e.status < http.StatusBadRequest:
+		e.interrupted = true
 		p.lines[brokenOff]++
 	}
 	switch e.status {
@@ -84,22 +85,16 @@ func (p *Parser) traefikObject(line string) (entry, error) {
 	return e, nil
 }
 
-// maxRoutes bounds a parser's routes at about 2 MB. Beyond it they are learned afresh.
-const maxRoutes = 1 << 16
-
 // mayBeErrorPage reports whether a line's service may have only made the page for another's error, whose place it then takes.
 // It has not if it is named like its router or has served that well before, or if the reply has no page but Traefik's own words.
-func (p *Parser) mayBeErrorPage(f *[traefikFields]string, status int64) bool {
+func (p *Parser) mayBeErrorPage(f *[traefikFields]string, status int64, at time.Time) bool {
 	if f[traefikRouter] == "" || f[traefikRouter] == f[traefikService] || status == clientClosed {
 		return false
 	}
 	route := xxhash.Sum64String(f[traefikRouter]) ^ 3*xxhash.Sum64String(f[traefikService])
 	if status < http.StatusBadRequest {
-		if p.routes == nil || len(p.routes) == maxRoutes {
-			p.routes = map[uint64]bool{}
-		}
-		p.routes[route] = true
+		p.Answers.note(route, at.Unix())
 	}
-	isGateways := status == http.StatusBadGateway || status == http.StatusGatewayTimeout
-	return !p.routes[route] && f[traefikBytes] != "0" && (!isGateways || f[traefikBytes] != strconv.Itoa(len(http.StatusText(int(status)))))
+	_, served := p.Answers.last[route]
+	return !served && f[traefikBytes] != "0" && (!isGateways(status) || f[traefikBytes] != strconv.Itoa(len(http.StatusText(int(status)))))
 }

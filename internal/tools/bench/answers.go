@@ -1,8 +1,11 @@
 package bench
 
 import (
+	"bytes"
+	"encoding/json"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -37,7 +40,27 @@ type callersAnswer struct {
 	Edges   []callerRow
 	Relays  []callerRow
 	// A caller that is only possible is listed, and unconfirmed, if it did go through that proxy.
-	Possible []possibleRow `json:"possible_callers"`
+	// Amid ghosts the list has megabytes, and few verdicts need it.
+	Possible json.RawMessage `json:"possible_callers"`
+}
+
+// decode passes over the possible callers, if they are where a node puts them.
+func (a *callersAnswer) decode(body []byte) error {
+	head, rest, _ := bytes.Cut(body, []byte(`,"possible_callers":`))
+	possible, _, cut := bytes.Cut(rest, []byte(`,"total_relays":`))
+	if !cut {
+		return json.Unmarshal(body, a)
+	}
+	a.Possible = possible
+	return json.Unmarshal(slices.Concat(head, rest[len(possible):]), a)
+}
+
+// possible returns none if the list is malformed, so that the answer lacks them.
+func (a *callersAnswer) possible() (rows []possibleRow) {
+	if json.Unmarshal(a.Possible, &rows) != nil {
+		return nil
+	}
+	return rows
 }
 
 type regionReached struct {
@@ -136,7 +159,7 @@ func (j judge) owing(x *exchange) func(region int, p *fleet.Proof) bool {
 }
 
 func (j judge) judgeCallers(x *exchange, confirmed map[[2]string]bool, v *verdict) {
-	owes := j.owing(x)
+	owes, possible := j.owing(x), sync.OnceValue(x.answer.possible)
 	j.truths.EachCaller(x.callee, func(c fleet.Caller, proofs []fleet.Proof) {
 		var owed *fleet.Proof // One with no proxy, if there is any.
 		for i := range proofs {
@@ -155,7 +178,7 @@ func (j judge) judgeCallers(x *exchange, confirmed map[[2]string]bool, v *verdic
 		if v.callers++; !sure {
 			v.unconfirmed++
 		}
-		if listed = listed || owed.Proxy != "" && slices.Contains(x.answer.Possible, possibleRow{c.Name, owed.Proxy}); !listed {
+		if listed = listed || owed.Proxy != "" && slices.Contains(possible(), possibleRow{c.Name, owed.Proxy}); !listed {
 			v.blame(MissingCaller, "%s in %s, known for %v with a lease in %s; reached %v",
 				c.Name, key[1], x.asked.Sub(time.Unix(0, owed.Known)).Round(time.Millisecond), fleet.Regions[owed.LeasedIn].Name, x.answer.reached())
 		}

@@ -73,7 +73,7 @@ func TestJudgeFindsEachPlantedFlaw(t *testing.T) {
 		one.given.Edges = []api.Edge{{Caller: fleet.Cart, Confirmed: true, Regions: []api.RegionFlows{{Caller: "east"}, {Caller: "west"}}}, {Caller: "ghost"}}
 		c.plant(one)
 		data, err := json.Marshal(one.given)
-		if err = errors.Join(err, json.Unmarshal(data, &one.answer)); err != nil {
+		if err = errors.Join(err, one.answer.decode(data)); err != nil {
 			t.Fatal(err)
 		}
 		truths := givenTruths{{Name: fleet.Cart, Region: east}: {Time: ago(9).UnixNano()}, {Name: fleet.Cart, Region: west}: &one.inWest}

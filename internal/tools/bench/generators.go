@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -39,7 +40,13 @@ func PlayJob(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	clients, err := j.Target.clients()
+	var crossed atomic.Int64
+	var clients panel
+	if j.Plan.Zones > 0 {
+		clients, err = j.Target.zoneClients(ctx, j.Plan.Zones, &crossed)
+	} else {
+		clients, err = j.Target.clients()
+	}
 	if err != nil {
 		return err
 	}
@@ -49,7 +56,9 @@ func PlayJob(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err := probes.Play(ctx, j.Part); err != nil {
 		return err
 	}
-	return json.NewEncoder(out).Encode(probes.Tally())
+	tally := probes.Tally()
+	tally.ZoneBytes = crossed.Load()
+	return json.NewEncoder(out).Encode(tally)
 }
 
 // generate plays the run's probes in child processes, and adds up their tallies.

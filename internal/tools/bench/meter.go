@@ -33,6 +33,8 @@ type Usage struct {
 	RSSTrend float64 `json:"rss_trend"`
 	// Crossed covers the steady span of a region's node.
 	Crossed Crossed `json:"crossed,omitzero"`
+	// ZoneBytes is what it sent to nodes in other zones in that span.
+	ZoneBytes float64 `json:"zone_bytes,omitempty"`
 	// Unread counts the readings that the node did not give.
 	Unread int `json:"unread,omitempty"`
 }
@@ -51,11 +53,11 @@ func (o *odometer) set(process, value float64) {
 
 // An account is what a node has used so far.
 type account struct {
-	cpu, log, written odometer
-	crossed           crossing
-	rss               []float64 // One for each reading that it gave.
-	peak              float64
-	unread            int
+	cpu, log, written, zone odometer
+	crossed                 crossing
+	rss                     []float64 // One for each reading that it gave.
+	peak                    float64
+	unread                  int
 }
 
 // A meter reads what the nodes use: from the kernel if they are local, and
@@ -100,6 +102,7 @@ func (m *meter) readNode(ctx context.Context, node int, a *account) {
 	started, known := metrics["process_start_time_seconds"]
 	if err == nil {
 		a.log.set(started, metrics[logBytesMetric])
+		a.zone.set(started, metrics[zoneBytesMetric])
 		a.crossed.set(started, metrics)
 	}
 	switch {
@@ -152,7 +155,8 @@ func (m *meter) measure(ctx context.Context, plan *fleet.Plan, observed *Observe
 		usage := Usage{
 			CPUSeconds: a.cpu.total - first[node].cpu.total, LogBytes: a.log.total - first[node].log.total,
 			WrittenBytes: a.written.total - first[node].written.total, Crossed: a.crossed.since(first[node].crossed),
-			PeakRSS: a.peak, RSSTrend: slope(a.rss[len(a.rss)/2:]) / readEvery.Minutes(), Unread: a.unread,
+			ZoneBytes: a.zone.total - first[node].zone.total,
+			PeakRSS:   a.peak, RSSTrend: slope(a.rss[len(a.rss)/2:]) / readEvery.Minutes(), Unread: a.unread,
 		}
 		if m.rig != nil {
 			usage.HeldBytes = directorySize(m.rig.DataDir(node))

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -206,7 +207,16 @@ func (r *run) conductRegions(ctx context.Context) error {
 	leases.Oracle = oracle
 	// The last requests have up to 90 s of events at once, which is no part of the fleet.
 	watched := make(chan struct{})
-	leases.BeforeEnd = func() { <-watched }
+	var correcting sync.WaitGroup
+	var timed sync.Map
+	defer correcting.Wait()
+	leases.OnCanaries = func(second int, at time.Time) {
+		// Each cell's scheduler has one of a second's canaries. Counting from the first makes no wait too short.
+		if _, again := timed.LoadOrStore(second, true); !again {
+			correcting.Go(func() { watch.corrections(ctx, second, at) })
+		}
+	}
+	leases.BeforeEnd = func() { <-watched; correcting.Wait() }
 	tasks.Go(func() error { defer close(watched); return watch.newEdges(ctx) })
 	tasks.Go(func() error { return probes.PlaySample(ctx, oracle) })
 	tasks.Go(func() error { return leases.Play(ctx) })

@@ -76,7 +76,7 @@ func (w *fleetWatcher) exchange(ctx context.Context, x *exchange, home, turn int
 	for _, x.region = range order {
 		time.Sleep(fleet.RoundTrip(home, x.region))
 		x.asked, x.answer = time.Now(), callersAnswer{}
-		x.err = w.regions[x.region].inTurn(turn).Get(ctx, "/v1/edges", client.Query{Callee: x.callee, Limit: client.All}.Values(), &x.answer)
+		x.err = w.regions[x.region].inTurn(turn).Get(ctx, "/v1/edges", client.Query{Callee: x.callee, Limit: client.All}.Values(), client.Decoder(x.answer.decode))
 		if x.answered = time.Now(); x.err == nil && x.answer.Regions != nil || ctx.Err() != nil {
 			return
 		}
@@ -146,6 +146,14 @@ func (w *fleetWatcher) newEdges(ctx context.Context) error {
 	}
 	seconds.Wait()
 	return ctx.Err()
+}
+
+// corrections times a second's canaries whose leases came after their flows. It leaves out an incident, which delays only some of those leases.
+func (w *fleetWatcher) corrections(ctx context.Context, second int, acknowledged time.Time) {
+	from, _ := w.plan.Steady()
+	if late := acknowledged.After(w.plan.CanariesOf(second).Until); late && acknowledged.After(from) && !w.inIncident(acknowledged.Add(warnedWithin)) {
+		w.correction(ctx, second, acknowledged)
+	}
 }
 
 // recovery waits, while the load runs, until every region calls the incident's last window final.

@@ -136,6 +136,7 @@ func (r *Report) String() string {
 	}
 	r.printUpset(line)
 	r.printUsage(line)
+	r.printZones(line)
 	r.printWaits(line)
 	seen.Readings.print(line)
 	r.printLaps(line)
@@ -209,9 +210,7 @@ func (r *Report) printWaits(line linePrinter) {
 		row(" on return", percentiles(s.Returning))
 		row("confirmed", percentiles(s.Confirmed))
 	}
-	if r.Result.Observed.Regions == nil { // A fleet's corrections are judged in its answers.
-		row("correction", r.Correction)
-	}
+	row("correction", r.Correction)
 	row("final", r.Finality)
 	row("query", r.Query)
 	for _, kind := range slices.Sorted(maps.Keys(waits.Heavy)) {

@@ -85,6 +85,9 @@ func (r *run) with(ctx context.Context, do func(context.Context, *run) error) (e
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	if len(r.Target.Nodes) == 0 {
+		if zones := r.Plan.Zones; zones > 0 {
+			r.Local.Zone = func(node int) string { return zoneName(node, zones) }
+		}
 		if r.rig, err = startRig(ctx, r.Local); err != nil {
 			return err
 		}

@@ -18,7 +18,7 @@ type stageRule struct {
 // stageRules are tried in order.
 var stageRules = []stageRule{
 	{"garbage", regexp.MustCompile(`runtime\.(gcBgMarkWorker|gcAssistAlloc|bgsweep|bgscavenge)`)},
-	{"labels", regexp.MustCompile(`ingest/character|Joiner\)\.[Nn]ote|node\.\(\*(hinter|judgeHost\)\.Serve\.)|notebook`)},
+	{"labels", regexp.MustCompile(`ingest/baseline|Joiner\)\.[Nn]ote|node\.\(\*(hinter|judgeHost\)\.Serve\.)|notebook`)},
 	{"snapshots", regexp.MustCompile(`driver\.Snapshot|\)\.Snapshot`)},
 	{"receive", regexp.MustCompile(`serve/stream\.|flowlog\.\(\*intake\)|[Hh]andshake|node\.\(\*Node\)\.[Ii]ngest`)},
 	{"index", regexp.MustCompile(`Joiner\)\.(Store|Index|WriteBack)|join\.\(\*indexer`)},

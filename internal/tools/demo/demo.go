@@ -3,7 +3,7 @@
 // Once a minute the cart service is redeployed onto addresses that other services
 // have just left. The scheduler reports that 20 to 30 s late, and until then the
 // previous tenants seem to call checkout. Amid the first such ghosts, one service really
-// begins to call it. Then checkout fails for a minute, and again every five.
+// begins to call it. Then checkout fails for a minute, and again every five. So does a new version of cropper.
 //
 // A second demo has two regions and a smaller shop, and cuts the link between them.
 package demo
@@ -44,7 +44,7 @@ func Plan(now time.Time) *fleet.Plan {
 				At: now.Add(firstIncident), Every: time.Minute, Length: 6 * time.Second, Containers: 24,
 				Early: []string{fleet.Cart},
 			},
-			Newcomers: 1, CheckoutDown: fleet.Spell{At: now.Add(firstFailure), Every: 5 * time.Minute, Length: time.Minute},
+			Newcomers: 1, CheckoutDown: fleet.RecurringInterval{At: now.Add(firstFailure), Every: 5 * time.Minute, Length: time.Minute},
 		},
 		Start: now.Add(-history), Duration: lifetime, Rate: 2000, Batch: fleet.DefaultBatch,
 		Stated: true, MinLate: 20 * time.Second, MaxLate: 30 * time.Second,
@@ -102,7 +102,10 @@ func play(ctx context.Context, cluster *local.Cluster, out io.Writer) error {
 		return err
 	})
 	tasks.Go(func() error {
-		n := narrator{client: c, out: out}
+		// The story of the deploy begins after the replay, which its sources' progress would otherwise overtake.
+		n := narrator{client: c, out: out, begin: func() {
+			tasks.Go(func() error { return playCanary(ctx, c, time.Now().Truncate(time.Second)) })
+		}}
 		n.narrate(ctx, plan.Start.Add(history-2*time.Minute), cluster.Addr(0))
 		return nil
 	})

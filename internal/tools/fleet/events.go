@@ -71,8 +71,8 @@ func (s *scheduler) began() time.Time { return s.plan.Start.Add(-s.plan.Preroll)
 // census is censusAt as the plan begins.
 func (s *scheduler) census(yield func(api.Event) bool) { s.censusAt(s.began(), yield) }
 
-// listing returns all that holds at a time and all that is known to have happened since, as it is first sent.
-func (s *scheduler) listing(from time.Time) (events []api.Event) {
+// resync returns all that holds at a time and all that is known to have happened since, as it is first sent.
+func (s *scheduler) resync(from time.Time) (events []api.Event) {
 	from = max(hop.At(s.began()), min(hop.At(from), hop.At(s.known)-1)).UTC()
 	s.censusAt(from, func(e api.Event) bool {
 		events = append(events, e)

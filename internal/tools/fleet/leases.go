@@ -116,8 +116,13 @@ func (l *Leases) follow(ctx context.Context, s *scheduler) (err error) {
 	if l.plan.silences(s) {
 		err = l.stayDown(ctx, s)
 	}
-	for next := time.Now(); err == nil && next.Before(l.plan.End()) && wait.Until(ctx, next); next = next.Add(leaseTick) {
-		if next = time.Now(); !s.isSilent(next) {
+	// Each scheduler's last tick is at the plan's very end, so a second's canaries are sent by all of them or by none.
+	for next, ended := time.Now(), time.Now().After(l.plan.End()); err == nil && !ended && wait.Until(ctx, next); next = next.Add(leaseTick) {
+		next = time.Now()
+		if ended = !next.Before(l.plan.End()); ended {
+			next = l.plan.End()
+		}
+		if !s.isSilent(next) {
 			err = l.tick(ctx, s, l.plan.playedAt(next))
 		}
 	}
@@ -130,14 +135,14 @@ func (l *Leases) stayDown(ctx context.Context, s *scheduler) error {
 		return err
 	}
 	s.advance(l.plan.Return())
-	var listing []api.Event
+	var resync []api.Event
 	if l.plan.Outage.Relist {
-		listing = s.listing(l.plan.Start)
+		resync = s.resync(l.plan.Start)
 	}
-	if !wait.Until(ctx, l.plan.Return()) || listing == nil {
+	if !wait.Until(ctx, l.plan.Return()) || resync == nil {
 		return nil
 	}
-	return l.send(ctx, s, listing, api.LeaseRequest{})
+	return l.send(ctx, s, resync, api.LeaseRequest{})
 }
 
 func (l *Leases) sendCensus(ctx context.Context, s *scheduler) error {
@@ -188,12 +193,12 @@ func (l *Leases) end(ctx context.Context, s *scheduler) error {
 	return l.send(ctx, s, eventsOf(rest), api.LeaseRequest{CompleteBefore: last.UTC(), Last: true})
 }
 
-// send sends events and progress, and then a listing if the cluster asks for one, as after a restore.
+// send sends events and progress, and then a resync if the cluster asks for one, as after a restore.
 func (l *Leases) send(ctx context.Context, s *scheduler, events []api.Event, progress api.LeaseRequest) error {
 	answer, err := l.post(ctx, s, events, progress)
 	for err == nil && answer.MustList {
 		progress.Listed, s.scoped = answer.RestoredAt, false
-		answer, err = l.post(ctx, s, s.listing(max(hop.At(answer.Progress), hop.At(answer.SettledBefore)).UTC()), progress)
+		answer, err = l.post(ctx, s, s.resync(max(hop.At(answer.Progress), hop.At(answer.SettledBefore)).UTC()), progress)
 	}
 	return err
 }

@@ -34,7 +34,7 @@ func (p *Plan) sampled() int {
 // Invariant: each [Proof] is of a flow that was acknowledged, as were the leases that name its ends.
 type Oracle struct {
 	world *World
-	// began is the time of the first listing, which every region has before any flow.
+	// began is the time of the first resync, which every region has before any flow.
 	began int64
 	real  map[[2]string]int64 // When each caller may begin to call each callee.
 
@@ -56,7 +56,7 @@ type Caller struct {
 type Proof struct {
 	// Time is the flow's own, and Known when the last of it and its leases was acknowledged. Both are Unix nanoseconds.
 	Time, Known int64
-	// LeasedIn is the region that was sent its callee's lease, unless that was in the first listing. It is then the caller's.
+	// LeasedIn is the region that was sent its callee's lease, unless that was in the first resync. It is then the caller's.
 	LeasedIn int
 	// Proxy names the proxy that it went through, if any.
 	Proxy string

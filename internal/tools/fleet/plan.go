@@ -19,6 +19,7 @@ const (
 	FirstRedeploy = 20 * time.Second
 
 	maxSources = 1_000_000
+	maxZones   = 9
 
 	// A hot probe sends under several names, as the Go client does for one.
 	hotProbeNames = 16
@@ -37,6 +38,8 @@ type Plan struct {
 	Rate, Batch int
 	// Witnesses is the share of flows that a second probe reports as a witness, beyond Rate.
 	Witnesses float64 `json:",omitempty"`
+	// Zones, unless 0, is how many the probes are spread over, in turn.
+	Zones int `json:",omitempty"`
 	// HotProbe has one probe send a fifth of all flows.
 	HotProbe bool
 	// ProbeLife, unless 0, is how long a probe lasts before one with a new name takes its place.
@@ -86,6 +89,8 @@ func (p *Plan) Check() error {
 		return errors.New("the leases' lateness is not a range")
 	case !p.Stated && p.lateness() > MaxLateness:
 		return fmt.Errorf("leases may be at most %v late, unless their source states its progress", MaxLateness)
+	case p.Zones < 0 || p.Zones > maxZones || p.Zones > 0 && p.Shape.Regional:
+		return fmt.Errorf("a fleet has up to %d zones, and none if it has regions", maxZones)
 	case p.ProbeLife < 0:
 		return errors.New("a probe's life can't be negative")
 	}

@@ -32,7 +32,7 @@ const (
 type Probes struct {
 	world    *World
 	plan     *Plan
-	clients  []*client.Client // By region.
+	clients  []*client.Client // By region, or by zone.
 	oracle   *Oracle          // Nil unless it plays the sample.
 	benches  sync.Pool        // Of *workbench: far fewer probes are at work than exist.
 	greeting sync.WaitGroup
@@ -101,6 +101,9 @@ func (p *Probes) playSome(ctx context.Context, part Part, end int) error {
 		s := p.plan.schedule(n)
 		scope := wire.ScopeFrom(p.world.scope(p.world.networkOf(n)))
 		one := &probe{Probes: p, schedule: s, scope: scope, run: newRun(), client: p.clients[p.world.shape.regionOf(p.world.networkOf(n))]}
+		if p.plan.Zones > 0 {
+			one.client = p.clients[n%p.plan.Zones]
+		}
 		one.become(p.plan.sourceName(s, 0))
 		probes = append(probes, one)
 	}

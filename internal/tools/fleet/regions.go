@@ -49,7 +49,7 @@ func (o octet) prefix(bits int) netip.Prefix {
 // FourRegions returns the full-sized fleet of four regions, which makes 25 million flows a second.
 func FourRegions(seed uint64) Shape {
 	s := Kestrel(seed)
-	s.Regional, s.Schedulers = true, 3
+	s.Regional, s.Schedulers, s.FailedShare = true, 3, 0.02
 	s.Services, s.Containers, s.Edges, s.ChurnEvery = 20_000, 1_750_000, 440_000, time.Second/750
 	return s
 }

@@ -88,6 +88,7 @@ func TestDrainMovesTheTrafficOfTheFleetLoad(t *testing.T) {
 // Many leases are still in transit here, so an oracle that took a flow alone for a proof would fail.
 func TestOracleOwesTheCallersThatARecomputationFinds(t *testing.T) {
 	p, w := smallIncident(t, Reboot)
+	w.shape.FailedShare = 0 // A call that a proxy refused is an edge to that proxy in some windows, which no oracle can owe.
 	o, g, leases := NewOracle(w, p), newGenerator(w), arrivedBy(w, p, p.End())
 	var flows [len(Regions)][]api.FlowRequest
 	for n := range p.Sources() {

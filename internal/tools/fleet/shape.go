@@ -54,18 +54,18 @@ type Shape struct {
 	// Newcomers is how many real callers begin during the first redeploy; see [Newcomer].
 	Newcomers int `json:",omitempty"`
 	// CheckoutDown, unless zero, is when every call to checkout fails.
-	CheckoutDown Spell `json:",omitzero"`
+	CheckoutDown RecurringInterval `json:",omitzero"`
 	// FailedShare of the flows fail.
 	FailedShare float64 `json:",omitempty"`
 }
 
-// A Spell begins at At and then after each Every, and lasts for Length.
-type Spell struct {
+// A RecurringInterval begins at At and then after each Every, and lasts for Length.
+type RecurringInterval struct {
 	At            time.Time
 	Every, Length time.Duration
 }
 
-func (s Spell) has(t int64) bool {
+func (s RecurringInterval) has(t int64) bool {
 	since := t - s.At.UnixNano()
 	return since >= 0 && since%int64(s.Every) < int64(s.Length)
 }

@@ -27,6 +27,8 @@ type Tally struct {
 	// Refusals counts the attempts that were answered 429, and Retries all repeats.
 	Refusals int64 `json:"refusals,omitempty"`
 	Retries  int64 `json:"retries,omitempty"`
+	// ZoneBytes is what probes exchanged with nodes in other zones, if the plan has zones.
+	ZoneBytes int64 `json:"zone_bytes,omitempty"`
 }
 
 // addLate adds a batch whose windows before open had closed.
@@ -66,4 +68,5 @@ func (t *Tally) Add(other Tally) {
 	t.Failure = cmp.Or(t.Failure, other.Failure)
 	t.Refusals += other.Refusals
 	t.Retries += other.Retries
+	t.ZoneBytes += other.ZoneBytes
 }

@@ -66,6 +66,11 @@ type Digest struct {
 	Relays Sum `json:"relays"`
 }
 
+// Plus returns the digest of both's rows.
+func (d Digest) Plus(e Digest) Digest {
+	return Digest{d.Hops.plus(e.Hops), d.Edges.plus(e.Edges), d.Relays.plus(e.Relays)}
+}
+
 func (d *Digest) count(c *call, failed int64) {
 	d.Hops.add(c.hop, 1, failed)
 	switch {
@@ -78,21 +83,31 @@ func (d *Digest) count(c *call, failed int64) {
 	}
 }
 
+// AddHop adds a row as a cluster reports it.
+func (d *Digest) AddHop(h api.Hop) { d.Hops.add(hashHop(h), h.Flows, h.Failed) }
+
+// AddRelay does the same for a relay.
+func (d *Digest) AddRelay(r api.Relay) { d.Relays.add(hashRelay(r), r.Flows, r.Failed) }
+
+// AddEdge does the same for an edge.
+func (d *Digest) AddEdge(e api.Edge) {
+	if entry := append(slices.Clip(e.Via), e.Callee)[0]; strings.HasSuffix(entry, proxySuffix) {
+		d.Edges.add(hashRefused(e.Caller, entry), e.Failed, e.Failed)
+		e.Flows, e.Failed = e.Flows-e.Failed, 0
+	}
+	d.Edges.add(hashEdge(e), e.Flows, e.Failed)
+}
+
 // DigestOf condenses a window as a cluster reports it.
-func DigestOf(hops []api.Hop, edges []api.Edge, relays []api.Relay) Digest {
-	var d Digest
+func DigestOf(hops []api.Hop, edges []api.Edge, relays []api.Relay) (d Digest) {
 	for _, h := range hops {
-		d.Hops.add(hashHop(h), h.Flows, h.Failed)
+		d.AddHop(h)
 	}
 	for _, e := range edges {
-		if entry := append(slices.Clip(e.Via), e.Callee)[0]; strings.HasSuffix(entry, proxySuffix) {
-			d.Edges.add(hashRefused(e.Caller, entry), e.Failed, e.Failed)
-			e.Flows, e.Failed = e.Flows-e.Failed, 0
-		}
-		d.Edges.add(hashEdge(e), e.Flows, e.Failed)
+		d.AddEdge(e)
 	}
 	for _, r := range relays {
-		d.Relays.add(hashRelay(r), r.Flows, r.Failed)
+		d.AddRelay(r)
 	}
 	return d
 }
@@ -108,8 +123,7 @@ func (t Truth) Add(other Truth) {
 }
 
 func (t Truth) add(window hop.Window, d Digest) {
-	sum := t[window]
-	t[window] = Digest{sum.Hops.plus(d.Hops), sum.Edges.plus(d.Edges), sum.Relays.plus(d.Relays)}
+	t[window] = t[window].Plus(d)
 }
 
 // RealEdges returns a test of whether the fleet may make an edge's call by that

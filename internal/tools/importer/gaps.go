@@ -15,8 +15,8 @@ func newGap(id string, g records.Gap) api.ImportGap {
 	return api.ImportGap{Source: api.ImportPrefix + cmp.Or(id, "capture"), First: time.Unix(0, g.First), Last: time.Unix(0, g.Last), Lost: g.Lost, Blind: g.Blind}
 }
 
-// unvouched is why a capture is no all-clear by itself.
-const unvouched = "a Hubble capture can't show that it has every node and no filter, nor that socket events were on, and its import had no --unfiltered"
+// unverified is why a capture is no all-clear by itself.
+const unverified = "a Hubble capture can't show that it has every node and no filter, nor that socket events were on, and its import had no --unfiltered"
 
 // gapsOfFiles returns what the files may lack. A loss with no time may lie anywhere in its file's.
 func (im *importer) gapsOfFiles() (gaps []api.ImportGap) {
@@ -24,7 +24,7 @@ func (im *importer) gapsOfFiles() (gaps []api.ImportGap) {
 	for _, f := range im.set.Files {
 		if f.LastSeen != 0 && !im.Unfiltered {
 			im.result.Blind = true
-			gaps = append(gaps, newGap("", records.Gap{First: f.FirstSeen, Last: f.LastSeen, Missed: records.Missed{Blind: unvouched}}))
+			gaps = append(gaps, newGap("", records.Gap{First: f.FirstSeen, Last: f.LastSeen, Missed: records.Missed{Blind: unverified}}))
 		}
 		if len(f.Batches) > 0 && f.Missed != (records.Missed{}) {
 			s := spanOf(f)

@@ -311,7 +311,7 @@ func readFrom(i *api.Import, file *records.File) bool {
 // place cuts unknown flows at the bounds of the imports that are not at hand, and adds those that lie between them.
 func (p *planner) place(ctx context.Context, c *piece) error {
 	type key struct {
-		stretch
+		interval
 		tooOld bool
 	}
 	if err := p.compareLoneRows(ctx, c); err != nil {
@@ -323,7 +323,7 @@ func (p *planner) place(ctx context.Context, c *piece) error {
 		if t < history {
 			return key{tooOld: true}
 		}
-		return key{stretch: stretchAt(covered, t)}
+		return key{interval: stretchAt(covered, t)}
 	}
 	held, err := p.findHeldRun(ctx, c)
 	resumes := held.End > 0 && !keyAt(held.began).covered

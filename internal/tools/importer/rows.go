@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// rowsPerPile is about how many rows are in memory at once.
-	rowsPerPile = 4 << 20
-	rowBytes    = 8 + 2 + 4
+	// rowsPerSpillFile is about how many rows are in memory at once.
+	rowsPerSpillFile = 4 << 20
+	rowBytes         = 8 + 2 + 4
 )
 
 // A row stands for a flow of a piece. Its sum covers the time, the addresses, their network and the callee's port.
@@ -87,15 +87,15 @@ func (im *importer) compareAt(ctx context.Context, unit int64, pieces []*piece, 
 	for _, p := range pieces {
 		flows += p.Flows
 	}
-	piles := make([]pile, (flows+rowsPerPile-1)/rowsPerPile)
-	for i := range piles {
+	spillFiles := make([]spillFile, (flows+rowsPerSpillFile-1)/rowsPerSpillFile)
+	for i := range spillFiles {
 		stage, err := os.CreateTemp("", "leasemap-rows-")
 		if err != nil {
 			return err
 		}
 		_ = os.Remove(stage.Name())
 		defer func() { _, _ = stage.Close(), os.Remove(stage.Name()) }()
-		piles[i] = pile{stage, bufio.NewWriterSize(stage, 64<<10)}
+		spillFiles[i] = spillFile{stage, bufio.NewWriterSize(stage, 64<<10)}
 	}
 	var data []byte
 	for i, p := range pieces {
@@ -105,13 +105,13 @@ func (im *importer) compareAt(ctx context.Context, unit int64, pieces []*piece, 
 			for call.Time -= call.Time % unit; call.Time < flow.Time+unit; call.Time += unit {
 				data = append(records.AppendForHash(data[:0], []wire.Flow{call}), networkOf(flow, p.scope)...)
 				sum := xxhash.Sum64(data)
-				piles[sum%uint64(len(piles))].add(row{sum, flow.SrcPort, uint32(i)})
+				spillFiles[sum%uint64(len(spillFiles))].add(row{sum, flow.SrcPort, uint32(i)})
 			}
 		}); err != nil {
 			return err
 		}
 	}
-	for _, p := range piles {
+	for _, p := range spillFiles {
 		rows, err := p.sorted()
 		if err = cmp.Or(err, context.Cause(ctx)); err != nil {
 			return err
@@ -153,19 +153,19 @@ func networkOf(flow *wire.Flow, scope api.Scope) string {
 	return ""
 }
 
-// A pile keeps rows in a temporary file.
-type pile struct {
+// A spillFile keeps rows in a temporary file.
+type spillFile struct {
 	stage  *os.File
 	writer *bufio.Writer
 }
 
 // add leaves any error to sorted.
-func (p pile) add(r row) {
+func (p spillFile) add(r row) {
 	le := binary.LittleEndian
 	_, _ = p.writer.Write(le.AppendUint32(le.AppendUint16(le.AppendUint64(p.writer.AvailableBuffer(), r.sum), r.port), r.piece))
 }
 
-func (p pile) sorted() ([]row, error) {
+func (p spillFile) sorted() ([]row, error) {
 	flushed := p.writer.Flush()
 	size, err := p.stage.Seek(0, io.SeekCurrent)
 	if err = errors.Join(flushed, err); err != nil {

@@ -36,17 +36,17 @@ func merged(spans []span, reach func(last int64) int64) (all []span) {
 	return all
 }
 
-// A stretch is one of some spans, or the time between two of them.
-type stretch struct {
+// An interval is one of some spans, or the time between two of them.
+type interval struct {
 	span
 	covered bool
 }
 
 // stretchAt returns the stretch that t lies in. The spans are sorted, and do not meet.
-func stretchAt(spans []span, t int64) stretch {
+func stretchAt(spans []span, t int64) interval {
 	i := sort.Search(len(spans), func(i int) bool { return spans[i].last >= t })
 	if i < len(spans) && spans[i].first <= t {
-		return stretch{spans[i], true}
+		return interval{spans[i], true}
 	}
 	between := span{1, int64(hop.Forever)}
 	if i > 0 {
@@ -55,5 +55,5 @@ func stretchAt(spans []span, t int64) stretch {
 	if i < len(spans) {
 		between.last = spans[i].first - 1
 	}
-	return stretch{between, false}
+	return interval{between, false}
 }

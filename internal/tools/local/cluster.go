@@ -50,6 +50,8 @@ type Options struct {
 	Wrap func(node int) []string
 	// Host, if set, gives the IP address of a node that Wrap runs in another network.
 	Host func(node int) string
+	// Zone, if set, gives a node's zone.
+	Zone func(node int) string
 	// Attached ends the nodes if this process dies, where the system can do that.
 	Attached bool
 }

@@ -105,6 +105,9 @@ func (c *Cluster) commandLine(node int) []string {
 	if node < c.layout.Founders {
 		args = append(args, "--create")
 	}
+	if c.options.Zone != nil {
+		args = append(args, "--zone", c.options.Zone(node))
+	}
 	for _, name := range slices.Sorted(maps.Keys(c.layout.Settings)) {
 		args = append(args, "--"+name+"="+c.layout.Settings[name])
 	}

@@ -8,11 +8,11 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// A span is the Unix nanoseconds in [from, until).
-type span struct{ from, until int64 }
+// An interval is the Unix nanoseconds in [from, until).
+type interval struct{ from, until int64 }
 
-func spanOf(p api.Period) span {
-	return span{nanosOr(p.From, never), nanosOr(p.Until, never)}
+func spanOf(p api.Period) interval {
+	return interval{nanosOr(p.From, never), nanosOr(p.Until, never)}
 }
 
 func nanosOr(t time.Time, absent int64) int64 {
@@ -22,7 +22,7 @@ func nanosOr(t time.Time, absent int64) int64 {
 	return t.UnixNano()
 }
 
-func (s span) has(t int64) bool { return s.from <= t && t < s.until }
+func (s interval) has(t int64) bool { return s.from <= t && t < s.until }
 
 // A claimName tells a claim from the others on its address or port.
 type claimName struct {
@@ -34,11 +34,11 @@ type claimName struct {
 type revision struct {
 	claimName
 	party
-	sure, possible span
+	sure, possible interval
 	// since is 0 if it is not known. The revision counts from from on, unless a later one does.
 	since, from int64
 	yields      api.Yield
-	// unlisted says that the source has begun a listing since.
+	// unlisted says that the source has begun a resync since.
 	unlisted bool
 }
 
@@ -52,7 +52,7 @@ func (r revision) rank() int64 {
 // revisions are those of one address or port, in the order in which they were taken.
 type revisions []revision
 
-// leftOut ends the id of what remains possible of a claim that a listing has left out.
+// leftOut ends the id of what remains possible of a claim that a resync has left out.
 const leftOut = "\x00"
 
 // with adds a revision that a source has sent, which also replaces that remainder.
@@ -158,6 +158,7 @@ func (m *Map) AddClaimFrom(source string, scope api.Scope, c api.Claim, settledB
 	}
 	h := m.historyOf(placeOf(scope, c.Address))
 	r.workload = c.Workload
+	h.labellings = append(h.labellings, labelling{Claim{c.Workload, r.service, r.role}, Labels{c.Node, c.Zone, c.Version}, min(r.since, r.possible.from)})
 	h.revisions = h.revisions.with(r)
 }
 
@@ -182,12 +183,12 @@ func (m *Map) editClaims(edit func(revisions) revisions) {
 }
 
 // revise adds the revisions that edit makes of each of a source's claims.
-func (m *Map) revise(source string, settledBefore time.Time, listing bool, edit func(revision) revisions) {
+func (m *Map) revise(source string, settledBefore time.Time, resync bool, edit func(revision) revisions) {
 	m.editClaims(func(all revisions) revisions {
 		for _, r := range all.at(never) {
 			if r.from = max(r.from, nanosOr(settledBefore, 0)); r.source == source {
 				for _, edited := range edit(r) {
-					if !listing || !slices.ContainsFunc(all.at(never), r.endsOwn) {
+					if !resync || !slices.ContainsFunc(all.at(never), r.endsOwn) {
 						edited = edited.begunAs(r)
 					}
 					all = append(all, edited)
@@ -228,16 +229,16 @@ func (m *Map) OpenEpoch(source string) {
 	})
 }
 
-// EndListing says that a source's listing was complete at the time now. A claim that it has left out ends at
+// EndResync says that a source's resync was complete at the time now. A claim that it has left out ends at
 // the progress that the source had before, and stays possible until now or until a later tenant is sure.
-func (m *Map) EndListing(source string, progress, now, settledBefore time.Time) {
+func (m *Map) EndResync(source string, progress, now, settledBefore time.Time) {
 	end, from := nanosOr(progress, 0), nanosOr(later(progress, settledBefore), 1)
 	m.revise(source, settledBefore, true, func(r revision) revisions {
 		if sure := r.sure.until > end && r.sure.until-1 > r.sure.from; !r.unlisted || !sure && r.possible.until <= now.UnixNano() || r.possible.until <= r.from {
 			return nil
 		}
 		rest := r.until(now.UnixNano())
-		rest.id, rest.sure, rest.possible.from, rest.since = r.id+leftOut, span{}, max(from, r.possible.from), r.rank()
+		rest.id, rest.sure, rest.possible.from, rest.since = r.id+leftOut, interval{}, max(from, r.possible.from), r.rank()
 		if cmp.Or(r.yields, api.YieldNever) == api.YieldNever {
 			rest.since, rest.yields = max(from-1, r.rank()), api.YieldForGood
 		}

@@ -1,6 +1,7 @@
 package recompute
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -14,12 +15,28 @@ import (
 //  2. An end has an owner only if that is the same from the request's start to its end, both widened by the
 //     precision, but not past the window. No end has one if that reaches back over api.MaxRequestSpan.
 //  3. It goes from its client to its backend, by its middlebox unless that is a sidecar. With no backend it ends at
-//     the middlebox. If its client is a middlebox, it is a relay. It goes on from a front for as long as its window
+//     the middlebox. If its client is a middlebox, it is a relay. It goes on from a virtual IP for as long as its window
 //     shows exactly one way. So it does from a backend that is a middlebox, unless it is a relay or a sidecar's,
 //     or that is another middlebox whose log has the same client in the window.
 //  4. It is an error if its status is 500 or more, or it had no reply.
+//  5. Its duration is in the first bucket whose bound it is not over, unless it is a stream or interrupted. An error that names
+//     an upstream and has no backend is in the first.
+//  6. A span passes no middlebox of its own, and goes on from any. It is left out if, in its window, a stop on its
+//     path has logged a request of the same client, or such a line passed no middlebox and ends at one of those stops.
+//  7. A silent backend's owner must also be the same since it last answered, within that span. Otherwise the request has
+//     no backend, unless nobody had the address at either time.
+//  8. A stalled connection is a failed witness if both its ends have an owner, and otherwise nothing.
 
 const logged recordKind = "request"
+
+// A Grade is what a request has besides its path and its outcome.
+type Grade struct {
+	// Bucket is its place in api.Durations, unless it is a stream.
+	Bucket          int
+	Stream, Sampled bool
+	// Unserved means that it is an error that names an upstream, and has no backend.
+	Unserved bool
+}
 
 type scopedRequest struct {
 	api.Request
@@ -47,16 +64,39 @@ func (m *Map) countRequest(hops tally, scope api.Scope, r api.Request) {
 		return m.soleOwner(scope, end.Addr(), from, last)
 	}
 	h := newHop(owner(r.Src), owner(r.Dst), 0)
+	if r.SilentSeconds > 0 && r.Time.Sub(from) <= api.MaxRequestSpan && m.mayHaveChangedHands(scope, r, from, last) {
+		r.Backend = netip.AddrPort{}
+	}
 	if r.Backend.IsValid() {
-		if !r.Sidecar {
+		if !r.Sidecar && !r.Sampled && !r.Stalled {
 			h.via = Via(h.callee.service)
 		}
 		if h.callee = owner(r.Backend); h.callee.role != api.RoleService {
 			h.port = r.Backend.Port()
 		}
 	}
+	if r.Stalled {
+		if h.kind, h.failed = witnessed, true; r.Backend.IsValid() && h.caller.service != api.Unattributed && h.callee.service != api.Unattributed {
+			hops.add(window.Unix(), h, 1)
+		}
+		return
+	}
 	h.kind, h.failed = logged, r.Status == 0 || r.Status >= 500
+	h.Sampled, h.Unserved = r.Sampled, h.failed && !r.Backend.IsValid() && r.Upstream != "" && !r.Sampled
+	h.Stream = (r.Stream || r.Interrupted || r.Status == 101) && !h.Unserved
+	for bound := 250 * time.Millisecond; nanos(r.Seconds) > bound && bound <= 64*time.Second && !h.Stream && !h.Unserved; bound *= 2 {
+		h.Bucket++
+	}
 	hops.add(window.Unix(), h, 1)
+}
+
+// mayHaveChangedHands takes a request whose backend was silent, and its span.
+func (m *Map) mayHaveChangedHands(scope api.Scope, r api.Request, from, last time.Time) bool {
+	backend, answered := r.Backend.Addr(), from.Add(-time.Duration(r.SilentSeconds)*time.Second)
+	if r.Time.Sub(answered) <= api.MaxRequestSpan && m.owner(scope, backend, answered) != nobody {
+		return m.soleOwner(scope, backend, answered, last) == nobody
+	}
+	return m.owner(scope, backend, last) != nobody
 }
 
 // soleOwner returns who owned an address all through [from, last], or nobody.
@@ -89,12 +129,59 @@ func (c LoggedCall) String() string {
 	return c.Edge.String()
 }
 
-func (c collapser) loggedCall(h wireHop) LoggedCall {
+// A GradedCall is the spans of an edge or a relay, if its Bucket is 0, and otherwise an edge's requests in that bucket of durations.
+type GradedCall struct {
+	LoggedCall
+	Bucket int
+}
+
+func (c GradedCall) String() string {
+	if c.Bucket == 0 {
+		return c.LoggedCall.String() + ", sampled"
+	}
+	return fmt.Sprintf("%v, just over %v", c.LoggedCall, api.DurationBound(c.Bucket-1))
+}
+
+// addRequests adds those of one hop, unless they are spans that a log covers.
+func (c *collapser) addRequests(to Counts, h wireHop, requests, errors int64) {
+	call, _ := c.loggedCall(h)
+	if c.isCovered(h, call) {
+		return
+	}
+	addRow(to.Requests, to.Errors, call, requests, errors)
+	if h.Sampled {
+		to.Graded[GradedCall{call, 0}] += requests
+	}
+	if h.Bucket > 0 && !call.Relay {
+		to.Graded[GradedCall{call, h.Bucket}] += requests
+	}
+}
+
+func (c *collapser) isCovered(h wireHop, call LoggedCall) bool {
+	if !h.Sampled {
+		return false
+	}
+	if c.ends == nil {
+		c.ends = map[[2]string]bool{}
+		for line := range c.hops {
+			if line.kind == logged && !line.Sampled && line.via == "" {
+				_, end := c.loggedCall(line)
+				c.ends[[2]string{end.service, line.caller.service}] = true
+			}
+		}
+	}
+	return slices.ContainsFunc(append(call.Via.Names(), call.Callee), func(at string) bool {
+		return c.ends[[2]string{at, call.Caller}] || c.clients[[2]string{at, call.Caller}]
+	})
+}
+
+// loggedCall returns a request's call, and the stop at which that ends.
+func (c collapser) loggedCall(h wireHop) (LoggedCall, stop) {
 	at, via := stop{h.callee, h.port}, h.via
 	var passed []listener
-	for (via != "" && !h.caller.middlebox() || !at.middlebox()) && len(passed) < maxSteps && !slices.Contains(passed, listener{at.service, at.port}) {
+	for ((via != "" || h.Sampled) && !h.caller.middlebox() || !at.middlebox()) && len(passed) < maxSteps && !slices.Contains(passed, listener{at.service, at.port}) {
 		next, ok := c.soleNext(at)
-		if !ok || at.middlebox() && Via(at.service) != h.via && c.clients[[2]string{at.service, h.caller.service}] {
+		if !ok || at.middlebox() && !h.Sampled && Via(at.service) != h.via && c.clients[[2]string{at.service, h.caller.service}] {
 			break
 		}
 		if at.middlebox() {
@@ -103,12 +190,12 @@ func (c collapser) loggedCall(h wireHop) LoggedCall {
 		passed, at = append(passed, listener{at.service, at.port}), next
 	}
 	if h.caller.middlebox() {
-		return LoggedCall{Edge{Caller: h.caller.service, Callee: at.service}, true}
+		return LoggedCall{Edge{Caller: h.caller.service, Callee: at.service}, true}, at
 	}
-	return LoggedCall{Edge: Edge{h.caller.service, at.service, via, at.middlebox()}}
+	return LoggedCall{Edge: Edge{h.caller.service, at.service, via, at.middlebox()}}, at
 }
 
-// soleNext returns where a front or a middlebox leads, if the window shows exactly one way.
+// soleNext returns where a virtual IP or a middlebox leads, if the window shows exactly one way.
 func (c collapser) soleNext(at stop) (stop, bool) {
 	if at.role == api.RoleFront {
 		uncertain := false
@@ -128,5 +215,8 @@ func (c collapser) soleNext(at stop) (stop, bool) {
 func (c Counts) addLogged(call LoggedCall, l api.Logged) {
 	if l != (api.Logged{}) {
 		addRow(c.Requests, c.Errors, call, l.Requests, l.Errors)
+	}
+	if l.Sampled > 0 {
+		c.Graded[GradedCall{call, 0}] += l.Sampled
 	}
 }

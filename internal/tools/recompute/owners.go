@@ -111,8 +111,9 @@ const never = math.MaxInt64
 
 // A history is the acquires, releases and claims of one place.
 type history struct {
-	events    []leaseEvent
-	revisions revisions
+	events     []leaseEvent
+	revisions  revisions
+	labellings []labelling
 
 	// Claims change only at the instants, which are sorted. known[i] is nil until
 	// the claims from instants[i] on have been asked for.

@@ -47,6 +47,9 @@ func (m *Map) portHops(scope api.Scope, f api.Flow, h wireHop) (hops []wireHop) 
 			add(Relayed, h.caller, h.callee)
 		}
 	}
+	if f.Failed && h.callee != nobody && h.callee.role != api.RoleFront {
+		hops = append(hops, wireHop{callee: h.callee, port: f.Dst.Port(), kind: byPort, ip: f.Dst.Addr().Unmap()})
+	}
 	if f.Failed && fleetName(h.callee.service) == api.Unattributed {
 		if last := m.lastOwner(scope, f); last != nobody {
 			add(Released, h.caller, last)
@@ -82,7 +85,7 @@ func (m *Map) ByPort(start time.Time) map[PortRow]PortCount {
 	m.LeasesComplete()
 	pairs := map[PortRow]map[uint16]PortCount{}
 	for h, flows := range m.hops[start.Unix()] {
-		if h.kind != byPort {
+		if h.kind != byPort || h.ip.IsValid() {
 			continue
 		}
 		pair := PortRow{h.portKind, h.caller.service, h.callee.service, h.caller.role, h.callee.role, 0}

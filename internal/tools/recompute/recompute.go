@@ -4,6 +4,7 @@
 package recompute
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -32,7 +33,9 @@ type wireHop struct {
 	kind           recordKind
 	via            Path // Of a request.
 	portKind       PortKind
-	lookup         bool // It is a proxy's flow to port 53.
+	ip             netip.Addr // Set if it counts failed flows by their callee's.
+	lookup         bool       // It is a proxy's flow to port 53.
+	Grade
 }
 
 // A tally holds the flows of each hop, by its window's start in Unix seconds.
@@ -130,6 +133,9 @@ func (m *Map) AddEventFrom(source string, scope api.Scope, e api.Event, effectiv
 		m.routes[at] = append(m.routes[at], route{Event: e, from: from, source: source})
 	case api.Acquire, api.Release:
 		h := m.historyOf(placeOf(scope, e.Range()))
+		if e.Kind == api.Acquire {
+			h.labellings = append(h.labellings, labelling{Claim{e.Workload, e.Service, e.Role}, Labels{e.Node, e.Zone, e.Version}, e.Time.UnixNano()})
+		}
 		h.events = append(h.events, leaseEvent{
 			Claim: Claim{e.Workload, e.Service, e.Role}, source: source, release: e.Kind == api.Release, untilReleased: e.UntilReleased,
 			time: e.Time.UnixNano(), from: from.UnixNano(), retired: never, end: nanosOr(e.End, never), sighted: e.Sighted,

@@ -43,7 +43,7 @@ func readRequest(in *json.Decoder) (req takenRequest, err error) {
 // A claimant is how far a source has got.
 type claimant struct {
 	progress, newest time.Time
-	listing          bool
+	resync           bool
 	// late has, by the names of its claims, the last verdict on each. No later revision counts from before that.
 	late map[lateClaim]time.Time
 	// pools has the reserved prefixes of its scope, and whole those that it leases itself.
@@ -80,7 +80,7 @@ func (m *Map) ReadClaims(r io.Reader) error {
 			return nil
 		}
 		s := sources[req.Source]
-		if err = cmp.Or(err, req.check(s.progress, s.listing)); err != nil {
+		if err = cmp.Or(err, req.check(s.progress, s.resync)); err != nil {
 			return fmt.Errorf("request %d: %w", n, err)
 		}
 		sources[req.Source] = m.take(&req, s)
@@ -90,14 +90,14 @@ func (m *Map) ReadClaims(r io.Reader) error {
 // take adds a request, and returns how its source then stands.
 func (m *Map) take(req *takenRequest, s claimant) claimant {
 	if req.Open {
-		s.listing = true
+		s.resync = true
 		m.OpenEpoch(req.Source)
 	}
 	m.reservePools(req, &s)
 	for i, c := range req.Claims {
 		settled := later(req.SettledBefore, req.verdicts[i].EffectiveFrom)
-		if start := cmp.Or(c.Possible, c.Sure).From; s.listing && settled.IsZero() {
-			// A listing need not repeat the beginning of a claim, as far as the source had vouched for that.
+		if start := cmp.Or(c.Possible, c.Sure).From; s.resync && settled.IsZero() {
+			// A resync need not repeat the beginning of a claim, as far as the source had vouched for that.
 			settled = slices.MinFunc([]time.Time{start, s.progress.Truncate(WindowLength)}, time.Time.Compare)
 		}
 		m.AddClaimFrom(req.Source, req.Scope, c, later(settled, s.countsFrom(req.Scope, c, req.verdicts[i].EffectiveFrom)))
@@ -107,9 +107,9 @@ func (m *Map) take(req *takenRequest, s claimant) claimant {
 		s.newest = later(s.newest, e.Time)
 		m.unready[e.Service] = m.unready[e.Service] || e.Kind == api.Unready
 	}
-	if s.listing && req.endsListing() {
-		s.listing = false
-		m.EndListing(req.Source, s.progress, req.Clock, req.SettledBefore)
+	if s.resync && req.endsResync() {
+		s.resync = false
+		m.EndResync(req.Source, s.progress, req.Clock, req.SettledBefore)
 	}
 	if s.progress = later(s.progress, req.CompleteBefore); req.Last && !s.newest.IsZero() {
 		s.progress = later(s.progress, s.newest.Truncate(WindowLength).Add(WindowLength))
@@ -117,7 +117,7 @@ func (m *Map) take(req *takenRequest, s claimant) claimant {
 	return s
 }
 
-// reservePools claims the prefixes of a source's reserved scope for nobody, from its progress on, under a name that no listing ends.
+// reservePools claims the prefixes of a source's reserved scope for nobody, from its progress on, under a name that no resync ends.
 func (m *Map) reservePools(req *takenRequest, s *claimant) {
 	say := func(at place, sure api.Period, from time.Time) {
 		in := api.Scope{Network: at.network}
@@ -174,7 +174,7 @@ func newestOf(c api.Claim, sentAt time.Time) time.Time {
 	return newest
 }
 
-// checkSwitches refuses a source's events that its first listing has ended, since no file says at which progress.
+// checkSwitches refuses a source's events that its first resync has ended, since no file says at which progress.
 func (m *Map) checkSwitches() error {
 	var open []string
 	for _, h := range m.leases {
@@ -203,15 +203,15 @@ func (m *Map) checkSwitches() error {
 	return nil
 }
 
-func (r *takenRequest) endsListing() bool { return r.Last || !r.CompleteBefore.IsZero() }
+func (r *takenRequest) endsResync() bool { return r.Last || !r.CompleteBefore.IsZero() }
 
-func (r *takenRequest) check(progress time.Time, listing bool) error {
+func (r *takenRequest) check(progress time.Time, resync bool) error {
 	switch refusal := r.Check(); {
 	case refusal != nil:
 		return refusal
 	case !r.InEpoch():
 		return errors.New("it has neither open nor epoch; give files of events without --claims")
-	case (listing || r.Open) && r.endsListing() && !progress.IsZero() && r.Clock.IsZero():
+	case (resync || r.Open) && r.endsResync() && !progress.IsZero() && r.Clock.IsZero():
 		return errors.New("it ends a listing, so it needs the clock at which it was sent")
 	}
 	return nil

@@ -20,13 +20,15 @@ type Stop struct {
 
 func (s stop) exported() Stop { return Stop{s.service, s.role, s.port} }
 
-// A Call is the flows of one hop, or the unmatched witnesses of a relay.
+// A Call is the flows of one hop, the unmatched witnesses of a relay, or some requests. Those have their last stop as their Entry.
 type Call struct {
 	Caller, Entry Stop
 	Edge          Edge
 	// Onward has the edge's last stop, and then those that follow for as long as the window shows exactly one way.
 	Onward    []Stop
 	Witnessed bool
+	// Grade is nil unless they are requests.
+	Grade *Grade
 	PortCount
 }
 
@@ -41,13 +43,21 @@ func (m *Map) Scene(start time.Time) Scene {
 	return Scene{c}
 }
 
-// Calls returns all of them. Requested has the services that the window's requests name.
-func (s Scene) Calls() (calls []Call, requested []string) {
+// Calls returns all of them.
+func (s Scene) Calls() (calls []Call) {
 	for h, flows := range s.c.hops {
 		call := Call{Caller: stop{party: h.caller}.exported(), Entry: stop{h.callee, h.port}.exported(), Witnessed: h.kind == witnessed}
 		if h.kind == logged {
-			e := s.c.loggedCall(h)
-			requested = append(append(requested, h.callee.service, e.Callee), slices.Concat(h.via.Names(), e.Via.Names())...)
+			logged, end := s.c.loggedCall(h)
+			if end.role == api.RoleService {
+				end.port = 0
+			}
+			if call.Edge, call.Entry, call.Grade, call.Flows = logged.Edge, end.exported(), &h.Grade, flows; h.failed {
+				call.Failed = flows
+			}
+			if !s.c.isCovered(h, logged) {
+				calls = append(calls, call)
+			}
 		}
 		if h.kind != counted && (!call.Witnessed || !h.caller.middlebox() || !unmatched(h, s.c.hops, s.c.start.Before(s.c.MatchingFrom))) {
 			continue
@@ -61,7 +71,7 @@ func (s Scene) Calls() (calls []Call, requested []string) {
 		}
 		calls = append(calls, call)
 	}
-	return calls, requested
+	return calls
 }
 
 // onward follows routes and proxies from a stop. A loop leads nowhere.
@@ -80,9 +90,9 @@ func (s Scene) onward(at stop) (stops []Stop) {
 	}
 }
 
-// Behind returns the stops that a front's port leads to, and whether any of them is in doubt.
-func (s Scene) Behind(front string, port uint16) (backends []Stop, uncertain bool) {
-	for _, next := range s.c.nextStops(stop{party{front, api.RoleFront}, port}, &uncertain) {
+// Behind returns the stops that a virtual IP's port leads to, and whether any of them is in doubt.
+func (s Scene) Behind(virtualIP string, port uint16) (backends []Stop, uncertain bool) {
+	for _, next := range s.c.nextStops(stop{party{virtualIP, api.RoleFront}, port}, &uncertain) {
 		backends = append(backends, next.exported())
 	}
 	return backends, uncertain

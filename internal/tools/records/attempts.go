@@ -139,7 +139,7 @@ func (c *capture) cutHandshakes(file *File) []Gap {
 			file.opened[key.hash()] = at
 		}
 	}
-	open, cut := attempts{}, stretch{first: math.MaxInt64, last: last/reportEvery + 1}
+	open, cut := attempts{}, windowInterval{first: math.MaxInt64, last: last/reportEvery + 1}
 	open.add(c)
 	file.Pending = c.pending(open, last)
 	if !open.reach(cut.last * reportEvery) {

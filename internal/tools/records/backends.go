@@ -100,7 +100,7 @@ func findRoutes(terms []*sightedTerm, ties map[tie]bool, callers map[wire.Addr]b
 		to   string
 	}
 	var links []link
-	fronts := map[string]bool{}
+	virtualIPs := map[string]bool{}
 	for tie := range ties {
 		from, to := soleService(at[tie.service.address.Netip()]), holderIn(at[tie.backend.address.Netip()], tie.window)
 		if from == nil || to == nil {
@@ -110,10 +110,10 @@ func findRoutes(terms []*sightedTerm, ties map[tie]bool, callers map[wire.Addr]b
 		if from.service.name == apiService && (to.kind == nodeHolder || to.kind == controlPlaneHolder) {
 			backend = routes.addAPIServer(to, tie.backend.port, callers[tie.backend.address])
 		}
-		links, fronts[from.name()] = append(links, link{tie, from, backend}), fronts[from.name()] || backend != from.name()
+		links, virtualIPs[from.name()] = append(links, link{tie, from, backend}), virtualIPs[from.name()] || backend != from.name()
 	}
 	for _, t := range terms {
-		if t.kind == serviceHolder && fronts[t.name()] && podServices[t.name()] {
+		if t.kind == serviceHolder && virtualIPs[t.name()] && podServices[t.name()] {
 			t.service.name = kubename.Service(t.service.name)
 		}
 	}

@@ -93,12 +93,12 @@ func (c *coverage) gaps(nodes []string) (gaps []Gap) {
 	if first > last {
 		return nil
 	}
-	var unwatched, lost []stretch
+	var unwatched, lost []windowInterval
 	for _, name := range nodes {
 		unwatched = append(unwatched, cmp.Or(c.nodes[name], new(nodeCoverage)).unwatched(name, first, last)...)
 	}
 	for windows, events := range c.losses {
-		lost = append(lost, stretch{first: windows[0], last: windows[1], events: events})
+		lost = append(lost, windowInterval{first: windows[0], last: windows[1], events: events})
 	}
 	for _, s := range joinStretches(unwatched) {
 		gaps = append(gaps, s.gap(Missed{Blind: "the capture does not cover " + NamingNodes(s.nodes)}))
@@ -107,18 +107,18 @@ func (c *coverage) gaps(nodes []string) (gaps []Gap) {
 		gaps = append(gaps, s.gap(Missed{Lost: s.events}))
 	}
 	if c.atSocket {
-		gaps = append(gaps, stretch{first: first, last: last}.gap(Missed{Blind: socketBlindness}))
+		gaps = append(gaps, windowInterval{first: first, last: last}.gap(Missed{Blind: socketBlindness}))
 	}
 	return gaps
 }
 
 // unwatched returns the node's stretches without events that are at either end of the capture, or in which Relay lost it.
-func (n *nodeCoverage) unwatched(name string, first, last int64) (found []stretch) {
+func (n *nodeCoverage) unwatched(name string, first, last int64) (found []windowInterval) {
 	if len(n.down) == 0 && name == "" {
 		return nil
 	}
 	add := func(from, to int64) {
-		found = append(found, stretch{first: from, last: to, nodes: []string{name}})
+		found = append(found, windowInterval{first: from, last: to, nodes: []string{name}})
 	}
 	seen := slices.Sorted(maps.Keys(n.windows))
 	if len(seen) == 0 {
@@ -139,20 +139,20 @@ func (n *nodeCoverage) unwatched(name string, first, last int64) (found []stretc
 	return found
 }
 
-// A stretch is the windows from first to last, both included, with the nodes that were not watched or the events that were lost.
-type stretch struct {
+// A windowInterval is the windows from first to last, both included, with the nodes that were not watched or the events that were lost.
+type windowInterval struct {
 	first, last int64
 	nodes       []string
 	events      uint64
 }
 
-func (s stretch) gap(missed Missed) Gap {
+func (s windowInterval) gap(missed Missed) Gap {
 	return Gap{s.first * reportEvery, (s.last+1)*reportEvery - 1, missed}
 }
 
 // joinStretches makes one of those that share a window, and sorts them.
-func joinStretches(all []stretch) (joined []stretch) {
-	slices.SortFunc(all, func(a, b stretch) int { return cmp.Compare(a.first, b.first) })
+func joinStretches(all []windowInterval) (joined []windowInterval) {
+	slices.SortFunc(all, func(a, b windowInterval) int { return cmp.Compare(a.first, b.first) })
 	for _, s := range all {
 		if len(joined) == 0 || joined[len(joined)-1].last < s.first {
 			joined = append(joined, s)

@@ -49,6 +49,8 @@ const (
 	fieldUntilReleased
 	fieldName
 	fieldNode
+	fieldZone
+	fieldVersion
 	fieldBackend
 	fieldBackendPort
 	fieldEffectiveFrom
@@ -100,6 +102,8 @@ var fieldNames = [fieldCount][]string{
 	fieldUntilReleased: {"until_released"},
 	fieldName:          {"name"},
 	fieldNode:          {"node", "node_name"},
+	fieldZone:          {"zone"},
+	fieldVersion:       {"version"},
 	fieldBackend:       {"backend"},
 	fieldBackendPort:   {"backend_port"},
 	fieldEffectiveFrom: {"effective_from"},
@@ -126,7 +130,7 @@ func (f field) cell(value string) cell {
 		if len(value) <= len("infinity") && slices.ContainsFunc(noValue, func(word string) bool { return strings.EqualFold(word, value) }) {
 			return ""
 		}
-	case fieldBackend, fieldNetwork, fieldSource, fieldName, fieldNode:
+	case fieldBackend, fieldNetwork, fieldSource, fieldName, fieldNode, fieldZone, fieldVersion:
 		if value == "NULL" || value == `\N` {
 			return ""
 		}
@@ -163,6 +167,8 @@ func columnNamed(name string) column {
 	c, known := knownColumns[plain]
 	if f, doubtful := doubtfulField(name); doubtful && !known {
 		c = column{rank: doubtfulRank, field: f}
+	} else if name == "@version" { // Logstash adds that of its own format to every record.
+		c = column{}
 	}
 	c.name, c.plain = strings.Clone(strings.TrimSpace(name)), plain
 	return c

@@ -28,14 +28,14 @@ type icmpError struct {
 	placed bool
 }
 
-// A way is a sender and a receiver.
-type way [2]wire.Addr
+// An addrPair is a sender and a receiver.
+type addrPair [2]wire.Addr
 
 // onceEach returns the errors in order. Several points may see one error, so between two addresses only the point that saw most counts.
 func onceEach(all []icmpError) (errors []icmpError) {
-	seen := map[way]map[uint64][]icmpError{}
+	seen := map[addrPair]map[uint64][]icmpError{}
 	for _, e := range all {
-		w := way{e.Src, e.Dst}
+		w := addrPair{e.Src, e.Dst}
 		if seen[w] == nil {
 			seen[w] = map[uint64][]icmpError{}
 		}
@@ -111,9 +111,9 @@ func (c *capture) tieErrors() {
 			return cmp.Or(cmp.Compare(a.at, b.at), compareFlows(a.call.Flow, b.call.Flow), cmp.Compare(a.call.protocol, b.call.protocol))
 		})
 	}
-	byWay := map[way]suspects{}
+	byWay := map[addrPair]suspects{}
 	for _, e := range onceEach(c.errors) {
-		s, fitting := byWay[way{e.Src, e.Dst}], e.fitting(byCaller[e.Dst])
+		s, fitting := byWay[addrPair{e.Src, e.Dst}], e.fitting(byCaller[e.Dst])
 		if len(s.calls) > maxCandidates || !slices.ContainsFunc(fitting, func(w *waiting) bool { return slices.Contains(s.calls, w) }) {
 			s.calls, s.errors = nil, 0
 		}
@@ -126,7 +126,7 @@ func (c *capture) tieErrors() {
 			}
 		}
 		s.convict()
-		byWay[way{e.Src, e.Dst}] = suspects{s.calls, s.errors, e.Time}
+		byWay[addrPair{e.Src, e.Dst}] = suspects{s.calls, s.errors, e.Time}
 	}
 	c.errors = nil
 }

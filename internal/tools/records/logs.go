@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -54,6 +55,16 @@ func (c *collector) readLog(r io.Reader, opts *Options) error {
 	}
 	parser := accesslog.Parser{Format: opts.LogFormat, Middlebox: opts.Middlebox, Check: opts.checkEnded}
 	lines, scope, log := bufio.NewReaderSize(text, accesslog.MaxLine), opts.scope(), &c.file.Log
+	var held []wire.Request // An error may come after its request.
+	release := func(keep int) {
+		if err := parser.Amend(held); err != nil {
+			_ = parser.Lose(err)
+		}
+		for i := range len(held) - keep {
+			c.addLogged(scope, &held[i])
+		}
+		held = slices.Delete(held, 0, len(held)-keep)
+	}
 	for n, ended := 1, false; !ended; n++ {
 		line, err := lines.ReadSlice('\n')
 		long := errors.Is(err, bufio.ErrBufferFull)
@@ -76,13 +87,16 @@ func (c *collector) readLog(r io.Reader, opts *Options) error {
 		}
 		switch {
 		case counts:
-			c.addLogged(scope, &request)
+			if held = append(held, request); len(held) == 2*accesslog.LateBy {
+				release(accesslog.LateBy)
+			}
 		case errors.Is(err, accesslog.ErrNoMiddlebox):
 			return &LineError{n, err}
 		case err != nil && log.Bad == nil:
 			log.Bad = &LineError{n, err}
 		}
 	}
+	release(0)
 	if log.Tally = parser.Tally; log.Requests > 0 {
 		c.file.Missed.Lost = uint64(log.Unreadable())
 	}

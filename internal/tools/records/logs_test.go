@@ -21,6 +21,22 @@ func accessLog(t *testing.T, middlebox string, numbers []int) *Set {
 	return mustLoad(t, b.String(), Options{Logs: []string{"standard input"}, LogFormat: "nginx"})
 }
 
+func TestAnErrorThatComesAfterItsRequestFailsItWhereverItLies(t *testing.T) {
+	const clients = 5000
+	var b strings.Builder
+	for n := range clients + 3 {
+		fmt.Fprintf(&b, "T stdout F leasemap=\"1714532400.000 0 10.1.%d.%d 10.0.0.2 80 200 db 10.0.0.9:80 | 200 | - - - - *%d\"\n", n/256, n%256, n)
+		if n >= 3 {
+			fmt.Fprintf(&b, "T stderr F 2024/05/01 05:00:00 [error] 8#8: *%d reset while reading upstream, client: 192.0.2.1, server: , upstream: \"http://10.0.0.9:80/\"\n", n-3)
+		}
+	}
+	set := mustLoad(t, b.String(), Options{Logs: []string{"standard input"}, LogFormat: "nginx"})
+	all := requestsOf(t, set, set.Files[0])
+	if good := slices.DeleteFunc(slices.Clone(all), func(r wire.Request) bool { return wire.IsError(r.Status) }); len(all) != clients+3 || len(good) != 3 {
+		t.Errorf("%d of %d requests are good", len(good), len(all))
+	}
+}
+
 func requestsOf(t *testing.T, set *Set, f *File) (all []wire.Request) {
 	for _, b := range f.Batches {
 		some, err := set.Requests(nil, b)

@@ -64,8 +64,8 @@ var serverPorts = []uint16{22, 25, 80, 443, 8080, 8443}
 // firstEphemeral is the lowest port that Linux gives a caller.
 const firstEphemeral = 32768
 
-// ways has the senders and receivers of the rows with no source port. Each has the highest port to which a reply may have gone, or else any.
-type ways map[way]uint16
+// addrPairs has the senders and receivers of the rows with no source port. Each has the highest port to which a reply may have gone, or else any.
+type addrPairs map[addrPair]uint16
 
 // addWays looks for rows with no source port that may be replies: those in both directions between two addresses,
 // and those to two of one address's ephemeral ports. An address that calls itself has the first if its rows go to two ports.
@@ -78,15 +78,15 @@ func (s *Set) addWays(file *File, flows []wire.Flow) {
 			continue
 		}
 		mayReply := !slices.Contains(serverPorts, f.DstPort)
-		if back, both := s.ways[way{f.Dst, f.Src}]; both && (mayReply || !slices.Contains(serverPorts, back)) && (f.Src != f.Dst || back != f.DstPort) {
+		if back, both := s.ways[addrPair{f.Dst, f.Src}]; both && (mayReply || !slices.Contains(serverPorts, back)) && (f.Src != f.Dst || back != f.DstPort) {
 			s.noteReplies(file, f, "both ways between %v and %v")
 		}
-		port, seen := s.ways[way{f.Src, f.Dst}]
+		port, seen := s.ways[addrPair{f.Src, f.Dst}]
 		if port != f.DstPort && min(port, f.DstPort) >= firstEphemeral {
 			s.noteReplies(file, f, "from %v to several ephemeral ports of %v")
 		}
 		if seen && mayReply && (f.DstPort > port || slices.Contains(serverPorts, port)) || !seen && len(s.ways) < maxCompared {
-			s.ways[way{f.Src, f.Dst}] = f.DstPort
+			s.ways[addrPair{f.Src, f.Dst}] = f.DstPort
 		}
 		if len(s.portless) < maxCompared {
 			s.portless[endHash(f.Dst, f.DstPort)-endHash(f.Src, 0)] = true

@@ -322,6 +322,7 @@ func (r *row) readKind(e *api.Event) error {
 	// A release often repeats these from its acquire, and loses nothing by them.
 	workload, service, role := r.take(fieldWorkload), r.take(fieldService), r.take(fieldRole)
 	name, node, untilReleased := r.take(fieldName), r.take(fieldNode), r.take(fieldUntilReleased)
+	zone, version := r.take(fieldZone), r.take(fieldVersion)
 	var placeErr, otherErr error
 	r.take(fieldKind)
 	e.Kind = r.kind()
@@ -336,7 +337,7 @@ func (r *row) readKind(e *api.Event) error {
 		return errors.New("kind is missing; it is acquire, release or route")
 	case api.Acquire:
 		e.Workload, e.Service, e.Role = string(workload), string(service), api.Role(strings.ToLower(string(role)))
-		e.Name, e.Node = string(name), string(node)
+		e.Name, e.Node, e.Zone, e.Version = string(name), string(node), string(zone), string(version)
 		e.UntilReleased, otherErr = parseBool(fieldUntilReleased, untilReleased)
 		placeErr = setAddress(e, r.take(fieldAddress))
 	case api.Release:
@@ -352,7 +353,7 @@ func (r *row) readKind(e *api.Event) error {
 	default:
 		e.Service = string(service)
 	}
-	if strings.ContainsRune(e.Workload+e.Service+e.Backend+e.Name+e.Node, utf8.RuneError) {
+	if strings.ContainsRune(e.Workload+e.Service+e.Backend+e.Name+e.Node+e.Zone+e.Version, utf8.RuneError) {
 		return errors.New("a name is not valid UTF-8; save the file as UTF-8")
 	}
 	return cmp.Or(placeErr, otherErr)

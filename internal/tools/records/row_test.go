@@ -260,3 +260,14 @@ func TestWhatWouldSilentlyChangeOrHideARowIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaseRowKeepsItsZoneAndVersion(t *testing.T) {
+	for _, text := range []string{
+		"kind,time,address,workload,service,zone,version\nacquire,1714532400,10.0.0.7,u1,cart,b,1.10\n",
+		`{"@version":"1","kind":"acquire","time":1714532400,"address":"10.0.0.7","workload":"u1","service":"cart","zone":"b","version":"1.10"}`,
+	} {
+		if _, events := contents(t, mustLoad(t, text, Options{})); len(events) != 1 || events[0].Event.Zone != "b" || events[0].Event.Version != "1.10" {
+			t.Errorf("%s gave %+v", text, events)
+		}
+	}
+}

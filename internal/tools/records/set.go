@@ -52,7 +52,7 @@ type Set struct {
 	nodes        map[string]bool    // Those that report in captures, or are said to be down.
 	reporters    reporters
 	crowds       crowds
-	ways         ways
+	ways         addrPairs
 	portless     map[uint64]bool     // By a hash of the sender and the receiver's port, the rows with no source port.
 	hubbleEvents int                 // The events of Hubble's leases, and of their routes.
 	earlyEnds    map[term]time.Time  // Of the terms that have several.
@@ -165,7 +165,7 @@ func Load(ctx context.Context, paths []string, stdin io.Reader, opts Options) (*
 	// Where an open file can be removed, nothing is left behind by a kill.
 	_ = os.Remove(stage.Name())
 	s := &Set{Files: make([]*File, len(paths)), stage: stage, earliest: math.MaxInt64, leased: map[wire.Scope]bool{}, nodes: map[string]bool{},
-		reporters: reporters{}, crowds: crowds{}, ways: ways{}, portless: map[uint64]bool{}, ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
+		reporters: reporters{}, crowds: crowds{}, ways: addrPairs{}, portless: map[uint64]bool{}, ties: map[tie]bool{}, callers: map[wire.Addr]bool{}}
 	failures, captures := make([]error, len(paths)), make([]shelved, len(paths))
 	apart := make([]*File, len(paths))
 	var group errgroup.Group

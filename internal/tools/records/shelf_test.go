@@ -34,7 +34,8 @@ func TestAShelvedCaptureComesBackAsItWas(t *testing.T) {
 }
 
 func TestCapturesOfDifferentTimesAreNotInMemoryTogether(t *testing.T) {
-	const files, connections = 40, 1500
+	// Up to parallelFiles are being read at the count, with some ten objects for each connection.
+	const files, connections = 20 * parallelFiles, 1500
 	var paths []string
 	for n := range files {
 		var text strings.Builder
@@ -42,7 +43,7 @@ func TestCapturesOfDifferentTimesAreNotInMemoryTogether(t *testing.T) {
 			text.WriteString(hubbleEvent(1, side{fmt.Sprint("10.0.0.1:", 40000+port), ""}, server, call, "SYN"))
 		}
 		paths = append(paths, filepath.Join(t.TempDir(), "capture"))
-		if err := os.WriteFile(paths[n], []byte(strings.ReplaceAll(text.String(), "T03:00", fmt.Sprintf("T03:%02d", n))), 0o600); err != nil {
+		if err := os.WriteFile(paths[n], []byte(strings.ReplaceAll(text.String(), "T03:00", fmt.Sprintf("T%02d:%02d", 3+n/60, n%60))), 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}

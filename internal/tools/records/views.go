@@ -73,9 +73,11 @@ func (d directed) mayGoOnAs(after directed, nodes map[wire.Addr]string) bool {
 	case after.kindOf(callerEnd) != nodeEnd || after.kindOf(calleeEnd) == otherEnd: // A call that leaves the cluster is seen on one node.
 		return false
 	}
-	masked := soon && d.kindOf(callerEnd) == podEnd && slices.ContainsFunc(d.reporters, func(node unique.Handle[string]) bool {
-		return strings.TrimPrefix(node.Value(), defaultCluster+"/") == nodes[after.key.Src]
-	})
+	// Relay lists one address of each node, so any other may be that of the node which saw the pod's call.
+	holder, listed := nodes[after.key.Src]
+	masked := soon && d.kindOf(callerEnd) == podEnd && (!listed || slices.ContainsFunc(d.reporters, func(node unique.Handle[string]) bool {
+		return strings.TrimPrefix(node.Value(), defaultCluster+"/") == holder
+	}))
 	return d.key.dst() == after.key.dst() && (after.kindOf(calleeEnd) == podEnd || masked) || toNodePort && d.key.Dst == after.key.Src
 }
 

@@ -94,6 +94,7 @@ func TestASkewTooSmallToProveCountsNoCallAtANode(t *testing.T) {
 	outsider, apiServer := side{"198.51.100.1:50000", ""}, side{"10.9.0.3:6443", ""}
 	for name, ends := range map[string][4]side{
 		"masqueraded to another node": {client, apiServer, clientsMask, apiServer},
+		"from an unlisted address":    {client, apiServer, {"10.9.1.1:50000", ""}, apiServer},
 		"passed on by a node port":    {outsider, {"10.9.0.1:30080", ""}, outsider, server},
 	} {
 		for _, skew := range []time.Duration{-1900 * time.Millisecond, 1100 * time.Millisecond, 3 * time.Second} {

@@ -13,7 +13,7 @@ import (
 
 // Status prints the cluster's health, how far its answers reach, and who holds them back.
 func (p *Page) Status(s *api.Status) {
-	p.doubts(s.Warnings, s.Awaited)
+	p.doubts(withoutChurn(s.Warnings), s.Awaited)
 	p.health(s)
 	p.heading(plain, "Answers reach  %s", behind(s.AsOf, s.Clock))
 	p.line(plain, "Settled before %s", behind(s.SettledBefore, s.Clock))

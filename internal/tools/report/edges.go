@@ -33,7 +33,11 @@ func (s Side) FoundNone(a *api.EdgesAnswer) bool {
 
 // Edges prints a service's callers or callees. The series may be nil.
 func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.SeriesAnswer) {
-	p.open(side.pick("Callers", "Callees")+" of "+service, a.Coverage, a.Suggestions)
+	c := a.Coverage
+	if a.Total > 0 && a.Unconfirmed+a.TotalFailingUnconfirmed == 0 {
+		c.Warnings = withoutChurn(c.Warnings)
+	}
+	p.open(side.pick("Callers", "Callees")+" of "+service, c, a.Suggestions)
 	p.labelsOf(service)
 	if a.Total > 0 {
 		p.line(plain, "%s in %s, %s unconfirmed; %s of flows unattributed",
@@ -42,9 +46,14 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 	} else if side.FoundNone(a) {
 		p.nothing(string(side)+"s", a.Coverage)
 	}
-	p.failing(&a.Failures, a.Coverage)
+	failed := a.Failures
+	if side == Callees && a.Total == 0 && failed.ConnectionsOnly && listedErrors(&failed) == 0 { // It may be a middlebox, whose relays have no lines.
+		failed.ConnectionsOnly = false
+		p.line(faint, "Only connections are seen here, and not errors or slowness. A middlebox's logged requests are among its backends' callers.")
+	}
+	p.failing(&failed, a.Coverage)
 	confirmed, unconfirmed := partition(a.Edges, func(e api.Edge) bool { return e.Confirmed })
-	headers := []string{strings.ToUpper(string(side)), side.pick("TO", "FROM"), ">FLOWS", "RATES OF", ">AVG/S", ">NOW/S", ">SHARE", ">FAILED", ">REQUESTS", ">ERRORS", "TREND", "STATE", "REGIONS", "VIA", "NOTE"}
+	headers := []string{strings.ToUpper(string(side)), side.pick("TO", "FROM"), ">FLOWS", "RATES OF", ">AVG/S", ">NOW/S", ">SHARE", ">FAILED", ">REQUESTS", ">ERRORS", ">SLOW", "TREND", "STATE", "REGIONS", "VIA", "NOTE"}
 	trends, troubled := sparklines(series), victimsOf(&a.Failures)
 	row := func(e api.Edge) []string {
 		var member string
@@ -52,16 +61,18 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 			member = side.pick(e.Callee, e.Caller)
 		}
 		unit, average, now, share := flowsUnit, averageRate(e.Flows, a.Coverage), e.Latest, percent(e.Flows, a.Flows)
-		if e.Requests > 0 {
-			unit, average, now, share = requestsUnit, rate(e.RequestRate), e.LatestRequests, percent(e.Requests, a.Requests)
+		if e.Requests > e.Sampled {
+			unit, average, now, share = requestsUnit, rate(e.RequestRate), e.LatestRequests, percent(e.Requests-e.Sampled, a.Requests-a.Sampled)
+		} else if e.Flows == 0 {
+			average, share = "-", "-"
 		}
 		trend := trends[trendKey{e.Caller, e.Callee, unit}]
-		if a.Requests == 0 {
+		if a.Requests == a.Sampled {
 			unit = ""
 		}
 		return []string{
 			side.pick(e.Caller, e.Callee), member, ofFlows(e.Flows, count(e.Flows)), unit, average, latest(now), share,
-			failures(e.Failed), failures(e.Requests), failures(e.Errors), trend, edgeState(e), regions(e.Regions), path(e.Via),
+			failures(e.Failed), failures(e.Requests), failures(e.Errors), failures(e.Slow), trend, edgeState(e), regions(e.Regions), path(e.Via),
 			cmp.Or(troubled.of(e), loggedNote(e, a.Edges), edgeNote(e, side.pick(cmp.Or(member, service), e.Callee))),
 		}
 	}
@@ -125,7 +136,7 @@ func state(confirmed, provisional bool) string {
 }
 
 func edgeState(e api.Edge) string {
-	return parkedState(labelled(state(e.Confirmed, e.Provisional), e.Likely), e.LastKnown, e.ParkedFlows, e.Flows)
+	return parkedState(labelled(state(e.Confirmed, e.Provisional), e.Likely), e.LastKnown, e.ParkedFlows+e.ParkedRequests, e.Flows+e.Requests)
 }
 
 // parkedState adds to a state how much of a row is in doubt.
@@ -194,7 +205,7 @@ func whyUncounted(c api.PossibleCaller) string {
 func (p *Page) relays(relays []api.Relay, total int) {
 	row := func(r api.Relay) []string {
 		return []string{r.Caller, r.Callee, ofFlows(r.Flows, count(r.Flows)), failures(r.Failed), failures(r.Requests), failures(r.Errors),
-			parkedState(state(r.Confirmed, r.Provisional), r.LastKnown, r.ParkedFlows, r.Flows), regions(r.Regions)}
+			parkedState(state(r.Confirmed, r.Provisional), r.LastKnown, r.ParkedFlows+r.ParkedRequests, r.Flows+r.Requests), regions(r.Regions)}
 	}
 	headers := []string{"MIDDLEBOX", "TO", ">FLOWS", ">FAILED", ">REQUESTS", ">ERRORS", "STATE", "REGIONS"}
 	confirmed, unconfirmed := partition(relays, func(r api.Relay) bool { return r.Confirmed || r.LastKnown })

@@ -69,3 +69,12 @@ func TestEachPathHasItsOwnOutagesShare(t *testing.T) {
 		}
 	}
 }
+
+func TestEdgeWhoseRequestsFindNoBackendIsFailing(t *testing.T) {
+	v := victimsOf(&api.Failures{Failing: []api.Failing{{Caller: "web", Callee: "gw", Front: true, Targets: []string{"app"}, Confirmed: true, Ongoing: true}}})
+	for via, want := range map[string]string{"gw": "failing now", "another": ""} {
+		if got := v.of(api.Edge{Caller: "web", Callee: "app", Via: []string{via}, Confirmed: true, NoBackend: 9}); got != want {
+			t.Errorf("via %s: got %q, want %q", via, got, want)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -42,7 +43,7 @@ func (p *Page) seen(connectionsOnly bool) {
 	if connectionsOnly {
 		p.unlogged(&api.Failures{ConnectionsOnly: true})
 	} else {
-		p.line(faint, "Errors are seen only in the calls that an access log shows.")
+		p.line(faint, "Errors and slowness are seen only in the calls that an access log or a trace shows.")
 	}
 }
 
@@ -76,16 +77,23 @@ var excuses = map[api.Excuse]string{
 	api.ExcuseProbeStopped: "the middlebox's probe may only have stopped",
 	api.ExcuseSkipsWindows: "the relays have paused before",
 	api.ExcuseRerouted:     "the proxy has since reached another service",
+	api.ExcuseTurnedAway:   "the middlebox serves others, so this may be a rate limit",
+	api.ExcuseLateRelays:   "its relays came too late to be judged",
 }
 
 func outageNote(o *api.Outage, near time.Time) string {
 	var notes, callers []string
-	if o.Root {
+	switch {
+	case len(o.OrRoot) > 0:
+		notes = append(notes, "root, unless that is "+someOf(o.OrRoot, len(o.OrRoot)))
+	case o.Root:
 		notes = append(notes, "root")
-	} else if len(o.CausedBy) > 0 {
+	case o.MayBeRoot:
+		notes = append(notes, "may be the root, or be explained by "+someOf(o.CausedBy, len(o.CausedBy)))
+	case len(o.CausedBy) > 0:
 		notes = append(notes, "explained by "+someOf(o.CausedBy, len(o.CausedBy)))
 	}
-	notes = append(notes, outageFacts(o, near)...)
+	notes = slices.Concat(notes, causeNotes(o.Cause, near), outageFacts(o, near))
 	seen := map[string]bool{}
 	for _, v := range o.Victims {
 		if !seen[v.Caller] {

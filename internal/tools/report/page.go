@@ -8,6 +8,7 @@ package report
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -96,6 +97,11 @@ func (p *Page) doubts(warnings []api.Warning, awaited []api.Awaited) {
 	}
 }
 
+// withoutChurn is for a page with nothing that churn would explain. A healthy fleet has it in every redeploy.
+func withoutChurn(warnings []api.Warning) []api.Warning {
+	return slices.DeleteFunc(slices.Clone(warnings), func(w api.Warning) bool { return w.Code == api.WarnAddressChurn })
+}
+
 // namedAwaited is about how many awaited sources get a line each.
 const namedAwaited = 3
 
@@ -117,7 +123,19 @@ func (p *Page) open(title string, c api.Coverage, suggestions []string) {
 	if c.AsDialled {
 		p.line(faint, "A call through a load balancer or machine with no probe and no route counts there, and not at its backend.")
 	}
+	if len(c.Ranges) > 0 {
+		var names []string
+		for _, name := range slices.Sorted(maps.Keys(c.Ranges))[:min(len(c.Ranges), namedRanges)] {
+			names = append(names, fmt.Sprint(name, " ", c.Ranges[name]))
+		}
+		if len(c.Ranges) > namedRanges {
+			names = append(names, fmt.Sprint("and ", len(c.Ranges)-namedRanges, " more"))
+		}
+		p.line(faint, "A range stands for any of its addresses with no known tenant, a scheduler's too: %s.", strings.Join(names, ", "))
+	}
 }
+
+const namedRanges = 8
 
 // finality says which stretches of a range can still change.
 func finality(c api.Coverage) string {

@@ -49,6 +49,16 @@ func wantPage(t *testing.T, draw func(*Page), want string) {
 	}
 }
 
+func TestChurnIsNoWarningWhereNothingIsUnconfirmed(t *testing.T) {
+	a, p := redeploy(), NewPage(Options{})
+	a.Edges, a.Unconfirmed = a.Edges[1:], 0
+	p.Edges("checkout", Callers, a, nil)
+	p.Status(&api.Status{Healthy: true, Warnings: a.Warnings})
+	if strings.Contains(p.String(), "WARNING") {
+		t.Errorf("a healthy fleet has a warning:\n%s", p)
+	}
+}
+
 func TestGhostIsKeptApartThoughItIsTheBusiest(t *testing.T) {
 	series := &api.SeriesAnswer{
 		Points: []api.Point{{WatchedSeconds: 10}, {WatchedSeconds: 10}, {WatchedSeconds: 5}},

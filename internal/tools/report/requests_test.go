@@ -35,3 +35,13 @@ func TestAPathThatLogsSpeakAgainstIsUnlikely(t *testing.T) {
 		t.Error(got)
 	}
 }
+
+func TestAMiddleboxsCalleesAreNotSaidToHaveNoLog(t *testing.T) {
+	for side, noLog := range map[Side]bool{Callers: true, Callees: false} {
+		p := NewPage(Options{})
+		p.Edges("gateway", side, &api.EdgesAnswer{Coverage: redeploy().Coverage, Failures: api.Failures{ConnectionsOnly: true}}, nil)
+		if got := p.String(); strings.Contains(got, "No access log") != noLog || !strings.Contains(got, "not errors or slowness") {
+			t.Error(got)
+		}
+	}
+}

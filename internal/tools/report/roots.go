@@ -15,15 +15,26 @@ func (p *Page) Failing(a *api.FailingAnswer) {
 	if a.Total+a.TotalEnded == 0 {
 		p.nothing("failing services", a.Coverage)
 	}
+	p.sharedPlaces(a.Services)
 	roots, others := partition(a.Services, func(s api.FailingService) bool { return s.Root })
 	headers := []string{"SERVICE", "SINCE", "UNTIL", "SEVERITY", ">CALLERS", ">FAILED", "REGIONS", "NOTE"}
 	row := func(s api.FailingService) []string {
-		since, notes := clock(s.Since, a.To), []string{"called by " + someOf(s.Victims, s.Callers)}
+		since, notes := clock(s.Since, a.To), append(causeNotes(s.Cause, a.To), "called by "+someOf(s.Victims, s.Callers))
 		if s.OrEarlier {
 			since += " or earlier"
 		}
+		needs := "can't reach "
+		if s.Kind == api.OutageSlow {
+			notes, needs = append([]string{"calls are slow"}, notes...), "waits for "
+		}
 		if len(s.Needs) > 0 {
-			notes = append(notes, "can't reach "+someOf(s.Needs, len(s.Needs)))
+			notes = append(notes, needs+someOf(s.Needs, len(s.Needs)))
+		}
+		if len(s.OrRoot) > 0 {
+			notes = append(notes, "the root may be "+someOf(s.OrRoot, len(s.OrRoot)))
+		}
+		if s.MayBeRoot {
+			notes = append(notes, "may be the root")
 		}
 		if len(s.RejectedAt) > 0 {
 			notes = append(notes, "rejected at "+someOf(s.RejectedAt, len(s.RejectedAt)))

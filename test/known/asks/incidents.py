@@ -59,12 +59,13 @@ def cut_off() -> Callable[[], bool]:
 
 
 def cut_off_alone() -> Callable[[], bool]:
-    """The same with one callee, which has another caller only in the control."""
+    """The same with one callee, which has another caller only in the control. Without one, db may as well have died and taken pay with it."""
     calls("web", "pay", fail=True)
     calls("pay", "db", fail=True)
     if CONTROL:
         calls("cart", "db")
-    return lambda: "pay" in pages()
+        return lambda: "pay" in pages()
+    return lambda: [(o["service"], o.get("or_root")) for o in json.loads(call("/v1/outages"))["outages"] if o["pages"]] == [("db", ["pay"])]
 
 
 def logged_front() -> Callable[[], bool]:

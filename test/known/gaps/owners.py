@@ -66,12 +66,13 @@ def renewed_first() -> str:
 
 
 def call_dead_tenant(scope: str) -> tuple[str, Any]:
-    """Returns the callee of a call to an address whose tenant has gone, and who had the address."""
+    """Returns the callee of a call to an address whose tenant has gone, and the answer's ranges."""
     c = Cluster(flags=["--await-leases", "scheduler"]).up()
     other(c, [acquire("0.0.0.0/0", "internet")], 400)
     Program(scope=scope).step([DB, CART, release(IP, "cart", 100)], [DB], 400)
     send_flows(c, [flow(105, "10.0.0.1", IP, failed=True)], 400)
-    return view(c, "edges", 100, 110)["edges"][0]["callee"], c.ask(0, "/v1/whois", address=IP, at=BASE + 105)
+    answer = view(c, "edges", 100, 110)
+    return answer["edges"][0]["callee"], answer.get("ranges")
 
 
 def between_tenants() -> str:
@@ -79,21 +80,24 @@ def between_tenants() -> str:
     return "" if call_dead_tenant("10.0.0.0/24")[0] == "(unattributed)" else "a call to a scheduler's vacant address has a callee"
 
 
+def range_has_the_call() -> str:
+    """k-25: the scheduler has no scope. In the control it has one."""
+    return "a range has the call to a scheduler's vacant address" if call_dead_tenant("10.0.0.0/24" * CONTROL)[0] == "internet" else ""
+
+
 def between_unscoped() -> str:
-    """k-25, with no scope. The control has one."""
-    callee, _ = call_dead_tenant("10.0.0.0/24" * CONTROL)
-    return "a call to a scheduler's vacant address goes to the default range" if callee == "internet" else ""
+    """k-25, with no scope: the answer says that the callee is any address of a range that had no known tenant."""
+    return "" if call_dead_tenant("") == ("internet", {"internet": ["0.0.0.0/0"]}) else "the answer passes a range off as one service"
 
 
 def no_cluster_id() -> str:
-    """backup-5: a sender goes on at an empty cluster. In the control it repeats cluster_id."""
+    """backup-5: a sender goes on at an empty cluster that replaces its own. In the control it repeats cluster_id."""
     old = Cluster().up()
     named = {"cluster_id": other(old, [DB, CART], 200)["cluster_id"]} if CONTROL else {}
-    c, beat = Cluster(flags=["--await-leases", "network"], port=PORT + 10).up(), {"source": "network", "run": "r", "events": [], "complete_before": at(400)}
-    other(c, [acquire("10.0.0.0/24", "office")], 400, "ranges")
-    if (answer := c.post("/v1/leases", beat | named)).get("must_list"):
-        c.post("/v1/leases", beat | {"events": [DB, CART], "listed": answer["restored_at"]})
-    return "a live tenant's calls are final as a range's" if caller(c) == "office" else ""
+    c = Cluster(flags=["--await-leases", "network", "--replacing"], port=PORT + 10).up()
+    report(c, "ranges", [acquire("10.0.0.0/24", "office")], [])
+    report(c, "network", [], [DB, CART], **named)
+    return "" if caller(c) == "cart" else "a live tenant's calls are not its own"
 
 
 def kept_role() -> str:

@@ -57,7 +57,8 @@ def other(c: Cluster, events: Any, t: float, name: str = "network") -> Any:
 
 
 def retire(c: Cluster, name: str = "scheduler") -> None:
-    c.post("/v1/sources", {"name": name, "kind": "leases", "action": "retire"})
+    order = {"name": name, "kind": "leases", "action": "retire"}
+    c.post("/v1/sources", order | {"ticket": c.post("/v1/tickets", {"source": order})["ticket"]})
 
 
 def caller(c: Cluster, t: int = 350) -> str:
@@ -69,3 +70,10 @@ def caller(c: Cluster, t: int = 350) -> str:
     now = c.ask(0, "/v1/whois", address=IP)
     print([(e["caller"], e["callee"], e["flows"], e["confirmed"]) for e in a["edges"]], a["windows"][0]["state"], codes(a), "owner now:", now.get("service"))
     return a["edges"][0]["caller"]
+
+
+def report(c: Cluster, name: str, news: list[Any], earlier: list[Any], **more: Any) -> None:
+    """Sends a source's news up to 400 s, and lists if it must."""
+    beat = {"source": name, "run": "r", "events": news, "complete_before": at(400)}
+    if (answer := c.post("/v1/leases", beat | more)).get("must_list"):
+        c.post("/v1/leases", beat | {"events": earlier + news, "listed": answer["restored_at"]})

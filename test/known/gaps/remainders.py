@@ -24,13 +24,13 @@ def owner(c: Cluster, t: float) -> str:
     return c.ask(0, "/v1/whois", address=IP, at=BASE + t)["service"]
 
 
-def office(port: int = PORT) -> Cluster:
-    c = Cluster(flags=["--outage-pause", "1s", "--await-leases", "scheduler"], port=port).up()
+def office(port: int = PORT, *flags: str) -> Cluster:
+    c = Cluster(flags=["--outage-pause", "1s", "--await-leases", "scheduler", *flags], port=port).up()
     other(c, [OFFICE], 400)
     return c
 
 
-def replace_cluster(scope: str) -> Cluster:
+def replace_cluster(scope: str, *flags: str) -> Cluster:
     """The program restarts between a lost cluster and an empty one. In the control it goes on."""
     old, p = office(), Program(scope=scope)
     p.step([CART, release(IP, "cart", 150)], [], 200)
@@ -39,7 +39,7 @@ def replace_cluster(scope: str) -> Cluster:
     if not CONTROL:
         p.kill()
         p = Program(scope=scope)
-    c = office(PORT + 10)
+    c = office(PORT + 10, *flags)
     p.step([], [], 400)
     return c
 
@@ -50,7 +50,12 @@ def restarted_elsewhere() -> str:
 
 
 def restarted_unscoped() -> str:
-    """shifts-1, with no scope."""
+    """shifts-1, with no scope, at a cluster that is told what it is."""
+    return "the range has the lost tenant's time" if owner(replace_cluster("", "--replacing"), 100) == "office" else ""
+
+
+def replaced_unmarked() -> str:
+    """shifts-1, with no scope and no --replacing."""
     return "the range has the lost tenant's time" if owner(replace_cluster(""), 100) == "office" else ""
 
 
@@ -111,6 +116,20 @@ def delayed_past_fence() -> str:
     say(c, [cart], **({"cluster_id": former} if CONTROL else {}))
     beat(), beat()
     return "a tenant whose release was lost is back for good" if owner(c, time.time() - BASE) == "cart" else ""
+
+
+def delayed_unlisted() -> str:
+    """backup-5: a sender that began after the backup has a copy of an acquire delayed. In the control it repeats cluster_id."""
+    old = Cluster().up()
+    other(old, [], 100)
+    archive = backup(old)
+    named = {"cluster_id": say(old, [], 100)["cluster_id"]} if CONTROL else {}
+    cart = acquire(IP, "cart", 150)
+    say(old, [cart, release(IP, "cart", 160)], 200, **named)
+    c = restore(old, archive)
+    if (answer := say(c, [cart], **named)).get("must_list"):
+        say(c, [], 400, listed=answer["restored_at"], cluster_id=answer["cluster_id"])
+    return "a tenant whose release was lost is back" if owner(c, 300) == "cart" else ""
 
 
 def borrowed_line() -> str:

@@ -55,7 +55,7 @@ def unprobed_masquerade():
     return edges != ({CALL: (10, 0), ("node-a", "server"): (10, 0)} if CONTROL else {("node-a", "server"): (20, 0)})
 
 
-def chained_ports(protocol):
+def chained_ports(protocol, first=lambda app, server: None):
     "Returns a caller and a server, whose port 80 is published at 192.168.0.3, and that at 192.168.0.2."
     a, b, c = namespace(), namespace(), namespace()
     lan("lan", {a: "192.168.0.1", b: "192.168.0.2", c: "192.168.0.3"})
@@ -66,6 +66,7 @@ def chained_ports(protocol):
         sh(machine, "ip route add default via 192.168.0.3", "iptables -t nat -A POSTROUTING -o lan0 -j MASQUERADE")
     sh(b, f"iptables -t nat -A PREROUTING -p {protocol} --dport 80 -j DNAT --to 192.168.0.3")
     sh(c, "ip route add default via 192.168.0.1", f"iptables -t nat -A PREROUTING -p {protocol} --dport 80 -j DNAT --to 10.3.0.2")
+    first(app, server)
     watch(a, b, c)
     return app, server
 
@@ -81,16 +82,41 @@ def two_ports():
 
 
 def two_ports_of_udp():
-    "a datagram through two machines' published ports ends at the second, if the first masquerades it"
+    "a datagram through two machines' published ports does not end at its server, or leaves a doubt, if the first masquerades it"
     app, server = chained_ports("udp")
     sink(server, 80)
     began = next_window()
     run(app, f"socket(type=SOCK_DGRAM).sendto(b'x',('192.168.0.{3 if CONTROL else 2}',80))")
-    return final(began, time.time(), grace=0)[0] != {CALL: (1, 0)}
+    return final(began, time.time(), grace=0) != ({CALL: (1, 0)}, {}, [])
+
+
+def one_sided_fails_no_flow():
+    "an open connection's requests all go unanswered, and no flow fails"
+    return not hang()[0].get(CALL, (0, 0))[1]
+
+
+def two_ports_of_an_open_connection():
+    "a connection that is older than the probes, and goes through two machines' published ports, does not end at its server"
+
+    def connect_early(app, server):
+        echo(server)
+        text = "s=socket()\nwhile s.connect_ex(('192.168.0.2',80)): s=socket(); time.sleep(.2)\nprint(flush=True)\nwhile True: s.send(b'x'); s.recv(9); time.sleep(.5)"
+        start(*python(app, text), stdout=sp.PIPE).stdout.readline()
+
+    chained_ports("tcp", connect_early)
+    next_window()
+    began = next_window()
+    edges, possible, warnings = final(began, began + 19, grace=0)
+    return list(edges) != [CALL] or bool(possible or warnings)
 
 
 def one_sided():
     "an open connection's requests all go unanswered, and nothing fails"
+    edges, possible, _ = hang()
+    return not edges.get(CALL, (0, 0))[1] and not possible.get(CALL)
+
+
+def hang():
     a, b, app, server = pair()
     echo(server)
     watch(a, b)
@@ -100,8 +126,7 @@ def one_sided():
     sh(server, "iptables -A INPUT -j DROP")
     if CONTROL:
         connect(app, "10.2.0.2", count=1)
-    edges, possible, warnings = final(began, began + 19, grace=0)
-    return not edges.get(CALL, (0, 0))[1] and not possible.get(CALL) and not warnings
+    return final(began, began + 59, grace=0)  # TCP sends again ever more seldom.
 
 
 def ports_of_one_class():

@@ -123,7 +123,8 @@ def test():
     stop()
     start("new", "restore", TMP + "/b.tar")
     if CONTROL:
-        call("/v1/sources", dict(name="newer", kind="leases", action="declare"))
+        order = dict(name="newer", kind="leases", action="declare")
+        call("/v1/sources", dict(order, ticket=call("/v1/tickets", dict(source=order))["ticket"]))
     leases("sched", T + 50, db, listed=leases("sched", T + 10)["restored_at"])
     flows("b", 1, T + 50, flow(T + 45, X, DB))
     time.sleep(45)

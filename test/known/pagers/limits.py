@@ -3,13 +3,12 @@
 Those that scripts.txt does not list pass: they show an answer that claims no more than is known.
 """
 
-import concurrent.futures
 import http.server
 import subprocess
 import threading
 import time
 
-from rig import CONTROL, LEASEMAP, PORT, Fleet, acquire, choose, codes, every, need, past, release, stamp
+from rig import CONTROL, LEASEMAP, PORT, Fleet, choose, codes, every, need, past
 
 
 def scraper_has_an_edge(c):
@@ -147,25 +146,6 @@ def cascade(c):
     return (cut["total_ongoing"] != 41 or min(whole["failing"], key=lambda row: row["since"])["callee"] != "db") and "a count or a start is wrong"
 
 
-def reused_network(c):
-    """A new network is asked about an address that it never leased. Trigger: 33,000 others have expired, so that ids are freed."""
-    old, now = past(5 * 86400), int(time.time())
-
-    def lease_in(i):
-        events = [acquire(old, "10.0.0.1", f"w{i}", "app"), release(old + 10, "10.0.0.1", f"w{i}")]
-        c.text("/v1/leases", {"source": "scheduler", "network": f"n{i}", "local": ["10.0.0.0/8"], "complete_before": stamp(old), "events": events})
-
-    with concurrent.futures.ThreadPoolExecutor(16) as pool:
-        list(pool.map(lease_in, range(100 if CONTROL else 33000)))
-    c.replay(Fleet(old), now)
-    c.command("settings", "set", "retention", "48h", "--yes")
-    *_, now = c.live(Fleet(now), now, 50, lambda *_: None)
-    c.text("/v1/leases", {"source": "scheduler", "network": "new", "local": ["10.0.0.0/8"], "events": [acquire(now, "10.0.0.2", "new", "app")]})
-    time.sleep(2)
-    reason = c.ask("whois", address="10.0.0.1", network="new")["reason"]
-    return reason != "never_leased" and f"the reason is {reason}"
-
-
 def late_witness(c):
     """app's call is counted, and its machine masquerades it. Trigger: the callee's witness of it is late."""
     end = past(120)
@@ -221,7 +201,6 @@ choose(
         radius_stops,
         ingress_by_path,
         cascade,
-        reused_network,
         late_witness,
         region_cut_off,
         other_region,

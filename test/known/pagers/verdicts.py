@@ -6,12 +6,13 @@ END = past(120)
 DIED = END - 600
 
 
-def told(c, pages, warns=()):
-    """Returns what is wrong, given each service that should page, with its victims, and those whose answers should warn."""
+def told(c, pages, warns=(), or_root=None):
+    """Returns what is wrong, given each service that should page, with its victims, those whose answers should warn, and the other suspects."""
     outages = [o for o in c.ask("outages", END - 300, END)["outages"] if "until" not in o]
     print(*outages, sep="\n")
     got = {o["service"]: sorted({v["caller"] for v in o["victims"] if not v.get("relay")}) for o in outages if o["pages"]}
     wrong = [f"the pages are {got}, and should be {pages}"] * (got != pages)
+    wrong += [f"the page should name {or_root}" for o in outages if o["pages"] and or_root and o.get("or_root") != or_root]
     for service in warns:
         c.show("callers", service, start=END - 300, end=END)
         a = c.ask("edges", END - 300, END, callee=service)
@@ -214,6 +215,62 @@ def front_before_box(c):
     return told(c, {"gw": ["web"]}, ["db"])
 
 
+def front_before_boxes(c):
+    """The same front leads to two gateways."""
+    f = Fleet(END - 1200)
+    f.add("vip", "front")
+    for box in "gw", "gw2":
+        f.add(box, "gateway")
+        f.route("vip", 80, box, 80)
+        f.route(box, 80, "db")
+        stream(f, "web", box, end=DIED)
+        stream(f, box, "db", end=DIED)
+    stream(f, "web", "vip", start=DIED, fails=DIED)
+    c.replay(f, END)
+    failed = [o["failed"] for o in c.ask("outages", END - 300, END, service="db")["outages"]]
+    return told(c, {"gw": ["web"], "gw2": ["web"]}, ["db"]) + [f"db's outages have {failed} failed calls"] * (failed != [END - DIED])
+
+
+def stale_address(c):
+    """db has had a new address for 100 minutes, and web still dials the old one. CONTROL: it also gets through at the new."""
+    f, moved = Fleet(END - 6600), END - 6000
+    f.events += [release(moved, f.add("db"), "db-0"), acquire(moved, "10.2.0.1", "db-1", "db")]
+    stream(f, "web", "db", fails=moved)
+    stream(f, "job", "db", end=moved)
+    for caller in ["job", "web"][: 1 + CONTROL]:
+        stream(f, caller, "10.2.0.1", start=moved)
+    c.replay(f, END)
+    outages = c.ask("outages", END - 300, END, service="db")["outages"]
+    got = [(o["since"][:19], o["pages"], o["failed"], [v["caller"] for v in o["victims"]]) for o in outages]
+    return [f"db has {got}"] * (got != [(stamp(moved)[:19], True, END - moved, ["web"])] * (not CONTROL))
+
+
+def limited_bot(c, named=False):
+    """A bot turns greedy. A gateway turns its surplus away with 503s, and serves web. CONTROL: it turns web away too."""
+    f = Fleet(END - 1200)
+    f.add("box", "gateway")
+    stream(f, "box", "db")
+    requests = []
+    for caller in "web", "bot":
+        stream(f, caller, "box")
+        ends = {"src": f.ips[caller] + ":40000", "dst": f.ips["box"] + ":80", **({"upstream": "pool"} if named else {})}
+        for t in every(1, f.start, END):
+            if caller == "bot" and t < DIED and t % 5:
+                continue
+            limited = t >= DIED and t % 5 and (CONTROL or caller == "bot")
+            requests.append({"time": stamp(t), **ends, **({"status": 503} if limited else {"status": 200, "backend": f.ips["db"] + ":80"})})
+    log(c, f, requests)
+    excuses = [o.get("excuse") for o in c.ask("outages", END - 300, END)["outages"]]
+    return told(c, {"db" if named else "box": ["bot", "web"]} if CONTROL else {}) + [f"the excuses are {excuses}"] * (
+        excuses != [None if CONTROL else "turned_away"]
+    )
+
+
+def limited_bot_of_upstream(c):
+    """Its lines name the upstream, as those of ingress-nginx do."""
+    return limited_bot(c, named=True)
+
+
 def given_up_chain(c):
     """The outer of two gateways gives up on db's port of the inner, and goes on reaching that of search."""
     f = Fleet(END - 1200)
@@ -277,7 +334,7 @@ def errors_beyond(c, role, logger):
     ends = {"src": f.ips["web"] + ":40000", "dst": f.ips[logger or "box"] + ":80", **({"backend": f.ips["box"] + ":80"} if logger else {})}
     log(c, f, [{"time": stamp(t), "status": 500 if t >= DIED else 200, **ends} for t in every(1, f.start, END)])
     c.show("callers", "db", end=END)
-    return told(c, {"db": ["web"]})
+    return told(c, {"db": ["web"]}, or_root=["box"]) if logger else told(c, {"box": ["web"]}, ["db"], or_root=["db"])
 
 
 def sidecar_errors(c):
@@ -322,6 +379,10 @@ choose(
         ghost_is_withdrawn,
         ghost_pages,
         front_before_box,
+        front_before_boxes,
+        stale_address,
+        limited_bot,
+        limited_bot_of_upstream,
         given_up_chain,
         scraper_stays,
         one_refusal_long_ago,

@@ -125,9 +125,9 @@ def is_hidden(question=""):
 
 
 def never_probed(a, b):
-    "calls to a published port of a machine in --probed that never had a probe end at that machine, with no notice"
+    "calls to a published port of a machine that never had a probe don't count once at that machine, or its backend gets an all-clear"
     call_published_port(a, b)
-    return is_hidden()
+    return final()[0] != {CALL if CONTROL else ("app", "node-b"): (10, 0)} or is_hidden("&callee=server")
 
 
 def probed_later(a, b):

@@ -42,7 +42,7 @@ func (d *Disk) Used() (n int64) {
 	return n
 }
 
-// SetSyncDelay makes each sync hold up its lane for that long, on a node's disk.
+// SetSyncDelay makes each sync hold up its executor for that long, on a node's disk.
 func (d *Disk) SetSyncDelay(delay time.Duration) { d.locked(func() { d.syncDelay = delay }) }
 
 // FailSyncs makes syncs return err, or work again if it is nil. As on Linux, what

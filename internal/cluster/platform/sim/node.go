@@ -116,7 +116,7 @@ func (n *Node) SetLoss(share float64) { n.loss = share }
 // is waiting already is not cut short by a later call.
 func (n *Node) HangDisk(d time.Duration) { n.hungUntil = n.world.now + d }
 
-// SetWorkTime makes each function on the node's lanes take up to d, as on a starved CPU.
+// SetWorkTime makes each function on the node's executors take up to d, as on a starved CPU.
 func (n *Node) SetWorkTime(d time.Duration) { n.workTime = d }
 
 // SetCPUDenied sets the share of the time, below 1, in which the node's processes find that they
@@ -165,15 +165,17 @@ type process struct {
 	held        []func() // what came due during the pause
 }
 
-func (p *process) NewLane(name string) platform.Lane { return &lane{process: p, name: name} }
-func (p *process) Now() time.Time                    { return p.world.Now().Add(p.node.skew) }
-func (p *process) Uptime() time.Duration             { return p.world.now - p.booted }
-func (p *process) CPU() time.Duration                { return p.cpu }
-func (p *process) Cores() int                        { return 4 }
-func (p *process) SpareFiles() int                   { return 12 }
-func (p *process) Random() uint64                    { return p.world.Rand.Uint64() }
-func (p *process) FS() platform.FS                   { return p.disk }
-func (p *process) Log() *slog.Logger                 { return p.log }
+func (p *process) NewExecutor(name string) platform.Executor {
+	return &executor{process: p, name: name}
+}
+func (p *process) Now() time.Time        { return p.world.Now().Add(p.node.skew) }
+func (p *process) Uptime() time.Duration { return p.world.now - p.booted }
+func (p *process) CPU() time.Duration    { return p.cpu }
+func (p *process) Cores() int            { return 4 }
+func (p *process) SpareFiles() int       { return 12 }
+func (p *process) Random() uint64        { return p.world.Rand.Uint64() }
+func (p *process) FS() platform.FS       { return p.disk }
+func (p *process) Log() *slog.Logger     { return p.log }
 
 func (p *process) Fail(err error) {
 	if !p.dead {

@@ -17,8 +17,8 @@ var addrs = []string{"a", "b", "c"}
 func chatter(w *World, heard func(from, to string, n byte)) {
 	for _, addr := range addrs {
 		env, net := w.Node(addr).Boot()
-		lane := env.NewLane("chatter")
-		net.Receive(func(from string, _ mesh.Class, frame []byte) { lane.Do(func() { heard(from, addr, frame[0]) }) })
+		executor := env.NewExecutor("chatter")
+		net.Receive(func(from string, _ mesh.Class, frame []byte) { executor.Do(func() { heard(from, addr, frame[0]) }) })
 		var tick func(n byte)
 		tick = func(n byte) {
 			for _, to := range addrs {
@@ -26,9 +26,9 @@ func chatter(w *World, heard func(from, to string, n byte)) {
 					net.Send(to, mesh.Control, []byte{n})
 				}
 			}
-			lane.After(100*time.Millisecond, func() { tick(n + 1) })
+			executor.After(100*time.Millisecond, func() { tick(n + 1) })
 		}
-		lane.Do(func() { tick(0) })
+		executor.Do(func() { tick(0) })
 	}
 }
 
@@ -81,7 +81,7 @@ func TestSlowSyncHoldsUpItsLaneAndWhatFollowsIt(t *testing.T) {
 	w := NewWorld(1)
 	env, _ := w.Node("a").Boot()
 	w.Node("a").Disk.SetSyncDelay(time.Second)
-	disk, other := env.NewLane("disk"), env.NewLane("other")
+	disk, other := env.NewExecutor("disk"), env.NewExecutor("other")
 	var seconds []int
 	note := func() { seconds = append(seconds, int(env.Uptime().Seconds())) }
 	for range 2 {

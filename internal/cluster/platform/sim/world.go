@@ -1,5 +1,5 @@
 // Package sim runs whole clusters on one goroutine, in virtual time. A seed decides
-// the order of lanes, the fate of frames and what a power cut keeps, so a run that
+// the order of executors, the fate of frames and what a power cut keeps, so a run that
 // fails can be replayed. Only a Disk may be used from other goroutines.
 package sim
 
@@ -17,11 +17,11 @@ var Start = time.Date(2027, time.January, 1, 0, 0, 0, 0, time.UTC)
 type World struct {
 	// Rand is the world's seeded source. Tests may draw their own choices from it.
 	Rand *rand.Rand
-	// LaneDelay bounds the usual wait before a lane runs its next function. One
+	// ExecutorDelay bounds the usual wait before an executor runs its next function. One
 	// wait in a hundred is up to a hundred times longer. The default is 50µs.
-	LaneDelay time.Duration
-	// LaneCost, if set, gives the CPU time that the next function on a lane of that name takes.
-	LaneCost func(name string) time.Duration
+	ExecutorDelay time.Duration
+	// ExecutorCost, if set, gives the CPU time that the next function on an executor of that name takes.
+	ExecutorCost func(name string) time.Duration
 	// Logs receives the logs of nodes booted from now on. Nil discards them.
 	Logs io.Writer
 
@@ -37,11 +37,11 @@ type World struct {
 // NewWorld returns an empty world whose network is quick and loses nothing.
 func NewWorld(seed uint64) *World {
 	return &World{
-		Rand:      rand.New(rand.NewPCG(seed, 0)),
-		LaneDelay: 50 * time.Microsecond,
-		nodes:     map[string]*Node{},
-		link:      Link{Delay: 100 * time.Microsecond, Jitter: 400 * time.Microsecond},
-		cuts:      map[route]bool{},
+		Rand:          rand.New(rand.NewPCG(seed, 0)),
+		ExecutorDelay: 50 * time.Microsecond,
+		nodes:         map[string]*Node{},
+		link:          Link{Delay: 100 * time.Microsecond, Jitter: 400 * time.Microsecond},
+		cuts:          map[route]bool{},
 	}
 }
 

@@ -205,3 +205,12 @@ func Rows(c recompute.Counts, callee string) (hops []api.Hop, edges []api.Edge, 
 	}
 	return hops, edges, relays
 }
+
+// Take stores a binary batch, as if it had been sent.
+func (c *Cluster) Take(t *testing.T, batch []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, refusal := c.takeFlows(nil, batch); refusal != nil {
+		t.Fatal(refusal)
+	}
+}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
@@ -19,6 +20,7 @@ const remembered = 36 * 24 * time.Hour
 // A Cluster answers questions. A *client.Client is one.
 type Cluster interface {
 	Hops(context.Context, client.Query) (api.HopsAnswer, error)
+	Settings(context.Context) (api.SettingsAnswer, error)
 	Outages(context.Context, client.Query) (api.OutagesAnswer, error)
 }
 
@@ -50,7 +52,17 @@ func Compare(ctx context.Context, cluster Cluster, m *recompute.Map, result reco
 	if got.FinalBefore.Before(to) {
 		to = got.FinalBefore
 	}
+	settings, err := cluster.Settings(ctx)
+	if err != nil {
+		return Comparison{}, err
+	}
 	judged := Judge(m, result, to, region)
+	// Nothing records when such a setting was changed.
+	for _, s := range settings.Settings {
+		if service, own := strings.CutPrefix(s.Name, control.SlowAfterPrefix); own {
+			judged.barred = append(judged.barred, service)
+		}
+	}
 	judged.MayLag = true
 	return judged.Diff(got.Outages), nil
 }
@@ -60,16 +72,16 @@ func Compare(ctx context.Context, cluster Cluster, m *recompute.Map, result reco
 // A cluster also knows which probes were silent. That decides whether an outage is given up, and whether a relay
 // has stopped. So a service's outages are compared only up to the first of those, or the first that goes on.
 func (j Judgement) Diff(got []api.Outage) (c Comparison) {
-	type lane struct {
-		service string
-		closed  bool
+	type detector struct {
+		service      string
+		closed, slow bool
 	}
-	doubted := map[lane]time.Time{}
+	doubted := map[detector]time.Time{}
 	for i, o := range slices.Concat(j.Outages, got) {
 		goesOn := o.State != api.OutageFinal && (i < len(j.Outages) || j.MayLag)
 		unattempted := slices.ContainsFunc(o.Victims, func(v api.Victim) bool { return v.Relay && (v.Failed == nil || *v.Failed == 0) })
-		at := lane{o.Service, o.ClosedPort}
-		if since, has := doubted[at]; (goesOn || unattempted || o.Kind != api.OutageFailing || o.NotSeenToRecover || o.Coarse) && (!has || o.Since.Before(since)) {
+		at := detector{o.Service, o.ClosedPort, o.Kind == api.OutageSlow}
+		if since, has := doubted[at]; (goesOn || unattempted || o.Kind == api.OutageUnrelayed || o.NotSeenToRecover || o.Coarse) && (!has || o.Since.Before(since)) {
 			doubted[at] = o.Since
 		}
 	}
@@ -77,9 +89,9 @@ func (j Judgement) Diff(got []api.Outage) (c Comparison) {
 	lines := func(outages []api.Outage) (all []string) {
 		for i := range outages {
 			o := &outages[i]
-			end, has := doubted[lane{o.Service, o.ClosedPort}]
+			end, has := doubted[detector{o.Service, o.ClosedPort, o.Kind == api.OutageSlow}]
 			over := !o.Until.IsZero() && !o.Until.After(j.Before) && (!has || !o.Until.After(end))
-			compared := !j.unsure[o.Service] && over
+			compared := !j.unsure[o.Service] && over && (o.Kind != api.OutageSlow || !slices.Contains(j.barred, o.Service))
 			if seen[o.ID] = seen[o.ID] || compared; compared {
 				all = append(all, describe(o)...)
 			}
@@ -112,7 +124,7 @@ func only(lines, others []string, prefix string) (lacking []string) {
 func describe(o *api.Outage) []string {
 	lines := []string{headline(o)}
 	for _, v := range o.Victims {
-		lines = append(lines, fmt.Sprintf("in the outage of %s since %s, %s", o.Service, o.Since.Format(time.RFC3339), victimLine(&v)))
+		lines = append(lines, fmt.Sprintf("in the outage of %s since %s, %s", o.Service, o.Since.Format(time.RFC3339), victimLine(o, &v)))
 	}
 	return lines
 }
@@ -125,7 +137,7 @@ func interval(since, until time.Time) string {
 }
 
 func headline(o *api.Outage) string {
-	line := fmt.Sprintf("%s %s %s, %d of %d flows failed", o.Service, o.Kind, interval(o.Since, o.Until), o.Failed, o.Calls)
+	line := fmt.Sprintf("%s %s %s, %d of %d %s", o.Service, o.Kind, interval(o.Since, o.Until), o.Failed, o.Calls, outcome(o))
 	if o.ClosedPort {
 		line += ", at closed ports"
 	}
@@ -135,7 +147,17 @@ func headline(o *api.Outage) string {
 	return line
 }
 
-func victimLine(v *api.Victim) string {
+func outcome(o *api.Outage) string {
+	switch {
+	case o.Kind == api.OutageSlow:
+		return "requests were slow"
+	case o.ByRequests:
+		return "requests failed"
+	}
+	return "flows failed"
+}
+
+func victimLine(o *api.Outage, v *api.Victim) string {
 	line := v.Caller
 	if v.Region != "" {
 		line += " in " + v.Region
@@ -146,7 +168,7 @@ func victimLine(v *api.Victim) string {
 	if line += " " + interval(v.Since, v.Until); v.Failed == nil {
 		return fmt.Sprintf("%s, %d flows", line, v.Calls)
 	}
-	return fmt.Sprintf("%s, %d of %d flows failed", line, *v.Failed, v.Calls)
+	return fmt.Sprintf("%s, %d of %d %s", line, *v.Failed, v.Calls, outcome(o))
 }
 
 // WriteText lists the outages, if there are any.
@@ -156,8 +178,11 @@ func (j Judgement) WriteText(w io.Writer) {
 	}
 	for i := range j.Outages {
 		fmt.Fprintf(w, "  %s\n", headline(&j.Outages[i]))
+		if cause := j.Outages[i].Words(); cause != "" {
+			fmt.Fprintf(w, "    %s\n", cause)
+		}
 		for _, v := range j.Outages[i].Victims {
-			fmt.Fprintf(w, "      %s\n", victimLine(&v))
+			fmt.Fprintf(w, "      %s\n", victimLine(&j.Outages[i], &v))
 		}
 	}
 }

@@ -5,9 +5,11 @@ package rejudge
 import (
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -19,35 +21,39 @@ import (
 	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
-// A Judgement has the outages that flows show before a time.
+// A Judgement has the outages that flows and requests show before a time.
 type Judgement struct {
 	Outages []api.Outage
 	Before  time.Time
 	// MayLag says that a cluster's judge may have yet to reach Before, so that its provisional outages are no difference.
 	MayLag bool
-	// unsure has the services whose outages rest on more than flows and leases: on requests, on readiness, or on a route that is in doubt.
+	// unsure has the services whose outages rest on more than those and leases: on an upstream's backends, on readiness, or on a route that is in doubt.
 	unsure map[string]bool
+	// barred has those whose slow outages rest on a setting.
+	barred []string
 }
 
 // Judge judges the windows of a map's result before a time. The map must count ports. Region is empty unless one has counted the flows.
 func Judge(m *recompute.Map, result recompute.Result, before time.Time, region string) Judgement {
-	f := &facts{m: m, regions: control.Regions{Name: region}, ids: map[string]hop.ServiceID{}, unsure: map[string]bool{}}
+	f := &facts{m: m, regions: control.Regions{Name: region}, ids: map[string]hop.ServiceID{}, unsure: map[string]bool{}, workloads: sync.OnceValue(m.Workloads)}
+	f.unserved, f.passed = map[string]bool{}, map[[2]string]bool{}
 	f.id(api.Unattributed)
-	var book *observe.Book
+	var state *observe.State
 	var records []outage.Record
 	step := func(rows shard.WindowRows, end hop.Window) {
-		book = book.Step(observe.NewInput(rows, end, f, f, f.regions))
-		records = append(records, book.Ended()...)
+		state = state.Step(observe.NewInput(rows, end, f, f, f.regions))
+		records = append(records, state.Ended()...)
 	}
 	for i := 0; i < len(result) && result[i].Start.Before(before); i++ {
 		at := hop.At(result[i].Start).Window()
-		if i > 0 && book.End() < at {
-			step(shard.WindowRows{At: book.End()}, at)
+		if i > 0 && state.End() < at {
+			step(shard.WindowRows{At: state.End()}, at)
 		}
 		step(f.rowsOf(at), at+1)
 	}
+	f.doubtUnserved()
 	var ranked []outage.Ranked
-	for _, r := range append(records, book.Ongoing()...) {
+	for _, r := range append(records, state.Ongoing()...) {
 		all, _, _ := m.Scene(r.Since.Start().UTC()).Middleboxes()
 		ranked = append(ranked, outage.Ranked{Record: r, Role: roles[all[f.regions.StoredName(r.Region, r.Service)]]})
 	}
@@ -60,19 +66,23 @@ func Judge(m *recompute.Map, result recompute.Result, before time.Time, region s
 }
 
 var (
-	roles = map[api.Role]hop.Role{api.RoleProxy: hop.Proxy, api.RoleGateway: hop.Gateway, api.RoleFront: hop.Front}
+	roles = map[api.Role]hop.Role{api.RoleProxy: hop.Proxy, api.RoleGateway: hop.Gateway, api.RoleFront: hop.VirtualIP}
 	kinds = map[recompute.PortKind]hop.Kind{recompute.Failure: hop.Failure, recompute.Answered: hop.Answered, recompute.Relayed: hop.Relayed, recompute.Released: hop.Released}
 )
 
 // facts gives the judge a map's names and leases. Those of routes are for the window whose rows it has made last.
 type facts struct {
-	m       *recompute.Map
-	scene   recompute.Scene
-	regions control.Regions
-	names   []string
-	ids     map[string]hop.ServiceID
-	routes  *lease.Routes
-	unsure  map[string]bool
+	m         *recompute.Map
+	scene     recompute.Scene
+	regions   control.Regions
+	names     []string
+	ids       map[string]hop.ServiceID
+	routes    *lease.Routes
+	unsure    map[string]bool
+	workloads func() map[string][]recompute.Workload
+	// unserved has the middleboxes that have lacked a backend, and passed each middlebox with each callee of its requests.
+	unserved map[string]bool
+	passed   map[[2]string]bool
 }
 
 func (f *facts) id(name string) hop.ServiceID {
@@ -99,8 +109,8 @@ func (f *facts) doubt(name string) {
 	f.unsure[name] = true
 }
 
-func (f *facts) door(s recompute.Stop) collapse.Door {
-	return collapse.Door{Party: hop.NewParty(f.id(s.Service), roles[s.Role]), Port: s.Port}
+func (f *facts) endpoint(s recompute.Stop) collapse.Endpoint {
+	return collapse.Endpoint{Party: hop.NewParty(f.id(s.Service), roles[s.Role]), Port: s.Port}
 }
 
 // rowsOf returns a window's as a shard would.
@@ -112,22 +122,23 @@ func (f *facts) rowsOf(at hop.Window) shard.WindowRows {
 	}
 	w := shard.WindowRows{At: at}
 	add := func(caller recompute.Stop, p collapse.Path, c recompute.PortCount) {
-		w.Rows = append(w.Rows, shard.WindowRow{Path: collapse.PathID(len(w.Paths)), Caller: f.door(caller).Party, Count: hop.Count{Flows: c.Flows, Failed: c.Failed}})
+		w.Rows = append(w.Rows, shard.WindowRow{Path: collapse.PathID(len(w.Paths)), Caller: f.endpoint(caller).Party, Count: hop.Count{Flows: c.Flows, Failed: c.Failed}})
 		w.Paths = append(w.Paths, p)
 	}
-	calls, requested := f.scene.Calls()
-	for _, c := range calls {
+	for _, c := range f.scene.Calls() {
 		add(c.Caller, f.pathOf(&c), c.PortCount)
 	}
 	for row, count := range f.m.ByPort(at.Start().UTC()) {
-		callee, caller := f.door(recompute.Stop{Service: row.Callee, Role: row.CalleeRole}).Party, recompute.Stop{Service: row.Caller, Role: row.CallerRole}
+		callee, caller := f.endpoint(recompute.Stop{Service: row.Callee, Role: row.CalleeRole}).Party, recompute.Stop{Service: row.Caller, Role: row.CallerRole}
 		if row.Kind == recompute.Answered {
 			caller.Service = api.Unattributed
 		}
 		add(caller, collapse.Path{Kind: kinds[row.Kind], Callee: callee.Service(), Entry: callee, Port: row.Port}, count)
 	}
-	for _, name := range requested {
-		f.doubt(name)
+	for row, flows := range f.m.FailedByIP(at.Start().UTC().Unix()) {
+		key := hop.IPKey(hop.HashIP(address.IPFrom(row.IP)), 0, 0)
+		w.Rows = append(w.Rows, shard.WindowRow{Path: collapse.PathID(len(w.Paths)), Caller: key.Caller(), Count: hop.Count{Flows: flows}})
+		w.Paths = append(w.Paths, collapse.Path{Kind: hop.FailedAt, Callee: f.id(row.Callee.Service), Port: row.Callee.Port})
 	}
 	return w
 }
@@ -137,18 +148,44 @@ func (f *facts) pathOf(c *recompute.Call) collapse.Path {
 	for _, name := range c.Edge.Via.Names() {
 		via = append(via, f.id(name))
 	}
-	var doors []collapse.Door
+	if c.Grade != nil {
+		return f.requestPath(c, collapse.NewVia(via...))
+	}
+	var endpoints []collapse.Endpoint
 	for _, s := range c.Onward {
-		doors = append(doors, f.door(s))
+		endpoints = append(endpoints, f.endpoint(s))
 	}
 	p := collapse.Path{
-		Via: collapse.NewVia(via...), Callee: f.id(c.Edge.Callee), Entry: f.door(c.Entry).Party, Port: c.Entry.Port, Unresolved: c.Edge.Unresolved,
-		Target: collapse.NewTarget(doors[:len(doors)-1], doors[len(doors)-1]),
+		Via: collapse.NewVia(via...), Callee: f.id(c.Edge.Callee), Entry: f.endpoint(c.Entry).Party, Port: c.Entry.Port, Unresolved: c.Edge.Unresolved,
+		Target: collapse.NewTarget(endpoints[:len(endpoints)-1], endpoints[len(endpoints)-1]),
 	}
 	if c.Witnessed {
 		p.Kind = hop.Witness
 	}
 	return p
+}
+
+func (f *facts) requestPath(c *recompute.Call, via collapse.Via) collapse.Path {
+	if c.Grade.Unserved {
+		f.unserved[c.Edge.Callee] = true
+	}
+	for _, middlebox := range c.Edge.Via.Names() {
+		f.passed[[2]string{middlebox, c.Edge.Callee}] = true
+	}
+	grade := hop.NewGrade(api.DurationBound(c.Grade.Bucket), c.Grade.Stream, c.Grade.Sampled)
+	return collapse.Path{Kind: hop.Request, Via: via, Callee: f.id(c.Edge.Callee), Entry: f.endpoint(c.Entry).Party, Port: c.Entry.Port, Target: collapse.GradeTarget(grade)}
+}
+
+// doubtUnserved doubts each middlebox that has had no backend for a request, and each service that the request may have been for.
+func (f *facts) doubtUnserved() {
+	for middlebox := range f.unserved {
+		f.doubt(middlebox)
+	}
+	for pair := range f.passed {
+		if f.unserved[pair[0]] {
+			f.doubt(pair[1])
+		}
+	}
 }
 
 func (f *facts) noteRoutes() {
@@ -187,7 +224,12 @@ func (f *facts) RoutesIn(s hop.ServiceID, port uint16, w hop.Window) (routes []l
 	return routes, w + 1
 }
 
-func (f *facts) Holding(at hop.Time) func(hop.ServiceID) bool {
-	holders := f.m.Holders(at.UTC())
-	return func(s hop.ServiceID) bool { return holders[f.names[s]] }
+func (f *facts) Holding() func(hop.ServiceID, hop.Time) bool {
+	holders := map[hop.Time]map[string]bool{}
+	return func(s hop.ServiceID, at hop.Time) bool {
+		if _, known := holders[at]; !known {
+			holders[at] = f.m.Holders(at.UTC())
+		}
+		return holders[at][f.names[s]]
+	}
 }

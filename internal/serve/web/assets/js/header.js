@@ -63,8 +63,8 @@ function timeControls(answers, cutOff) {
 function health(status) {
   const state = !status ? "unknown" : (status.healthy ? "healthy" : "unhealthy");
   const lack = status?.healthy && shortfall(status);
-  return h("a.health", { href: link({ view: "status" }), class: lack ? "silent" : state, "aria-keyshortcuts": "s" },
-    lack ? lack.short : [h("span", {}, "Cluster "), state]);
+  return h("a.health", { href: link({ view: "status" }), class: lack ? "silent" : state, title: "The state of leasemap's own nodes and sources, and not of your services", "aria-keyshortcuts": "s" },
+    lack ? lack.short : [h("span", {}, "Map "), state]);
 }
 
 /** @param {Partial<api.Coverage>} [shown] */

@@ -27,6 +27,9 @@ export const isExpected = (o) =>
 /** @param {api.Outage} o */
 export const failedShare = (o) => (o.kind === "unrelayed" ? "not relayed" : percent(o.failed, o.calls));
 
+/** @param {api.Place} place */
+export const placeName = ({ node, zone, region }) => [node && `node ${node}`, zone && `zone ${zone}`, region && `region ${region}`].filter(Boolean).join(" in ");
+
 /** @param {string} label @param {string[]} [names] @param {number} [total] */
 function some(label, names = [], total = names.length) {
   const shown = names.slice(0, namesShown);
@@ -37,11 +40,12 @@ function some(label, names = [], total = names.length) {
 function subject(o) {
   const callers = [...new Set(o.victims.map((v) => v.caller))];
   const words = [o.regions.length > 0 && `in ${o.regions.join(", ")}`, isExpected(o) && "expected", o.closed_port && "at a port that has never answered",
+    o.shared && `in ${placeName(o.shared)}`, o.deploy && `${o.deploy.confined ? "only on" : "after the deploy of"} ${o.deploy.version}`,
     o.released && "at addresses that it last held", o.not_seen_to_recover && "not seen to recover"];
   return [
     h("a.name", { href: outageHref(o) }, breakable(o.service)), words.map((word) => word && h("span.via", {}, word)),
     o.unwatched_since && h("span.via.doubt", {}, `not watched since ${clock(o.unwatched_since)}`),
-    some("explained by", o.caused_by), some("called by", callers, callers.length + o.total_victims - o.victims.length),
+    some(o.may_be_root ? "the root, or explained by" : "explained by", o.caused_by), some("called by", callers, callers.length + o.total_victims - o.victims.length),
   ];
 }
 
@@ -78,13 +82,13 @@ export function fleetOutages(answer) {
   const cutOff = answer.warnings.some((w) => w.code === "stale");
   const [red, lesser] = [ongoing.filter(isRed), ongoing.filter((o) => !isRed(o))];
   return h("section.panel.roots", {},
-    answer.total === 0 && nothing("outages", answer),
+    answer.total === 0 && nothing("outages", answer, true),
     outageTable({ id: "failing-roots", title: cutOff ? "Failing when last seen" : "Failing now", note: "look here first", alarming: true, rows: red.filter((o) => o.root) }),
     outageTable({ id: "failing-others", title: "Also failing", note: "another outage explains these", first: 6, rows: red.filter((o) => !o.root) }),
     outageTable({ id: "failing-lesser", title: "Some calls fail", note: "these page nobody", first: 4, rows: lesser }),
     outageTable({ id: "outages-ended", title: "Ended", note: route.to === null && `in the last ${duration(Math.max(route.seconds, recentSeconds))}`, first: 6, rows: ended }),
     unlisted > 0 && h("p.more", {}, h("span", {}, `${count(unlisted)} more are not listed. Show more rows, or choose a team.`)),
-    h("p.more", {}, h("span", {}, answer.connections_only ? "Only connections are seen, not errors or slowness." : "Errors are seen only in the calls that an access log shows.")));
+    h("p.more", {}, h("span", {}, answer.connections_only ? "Only connections are seen, not errors or slowness." : "Errors and slowness are seen only in the calls that an access log or a trace shows.")));
 }
 
 /** Links to a service's latest outages. @param {string} service */

@@ -4,7 +4,7 @@ import { addressesIn } from "./addresses.js";
 import { h } from "./dom.js";
 import { clock, percent, rate, unattributed } from "./format.js";
 import { adjust, link, route } from "./route.js";
-import { isPending, warningLine } from "./warnings.js";
+import { isRoutine, warningLine } from "./warnings.js";
 
 /** @import {Child} from "./dom.js" */
 /** @typedef {"final" | "provisional" | "doubtful" | "gone" | api.Certainty | api.Likely} State */
@@ -12,7 +12,7 @@ import { isPending, warningLine } from "./warnings.js";
 /** @type {Record<State, string>} */
 const meanings = {
   final: "The count will never change.",
-  provisional: "A real call, but late leases or flows may change its count.",
+  provisional: "The caller is real. Only its count may still change, as late leases or flows come.",
   unconfirmed: "A new call, or the ghost of an address's previous tenant.",
   last_known: "Confirmed once. For an hour it has had only parked flows, which are counted under their last known owners.",
   real: "Not confirmed yet, but its addresses still act as their owners do.",
@@ -22,6 +22,16 @@ const meanings = {
   quiet: "It called in the hour before, and not in this range. Flows often stop when a service dies.",
   doubtful: "A real call, but this change may be chance, or late leases could undo it.",
   confirmed: "Every call on the path was seen in a settled window.",
+};
+
+/** The words in which the states and the warnings are explained. */
+const terms = {
+  "lease": "A scheduler's record of which workload held an address, and when. It may come minutes late.",
+  "tenant": "The workload that holds an address. A ghost is a false caller: an earlier tenant, charged with the next one's calls.",
+  "open, settled": "Time is counted in windows of 10 s. A late lease may move an open window's calls to another service, but not a settled one's.",
+  "middlebox, relay": "A proxy or a gateway, and a call that it sends on.",
+  "a time with ≤": "It began then or earlier.",
+  "a rate with ?": "It has fallen only in open windows, where the rest may be charged to a ghost. Wait for those to settle.",
 };
 
 /** @param {State} state */
@@ -41,16 +51,17 @@ export function badge(state, meaning = meanings[state]) {
 
 const parkedMeans = "Counted under their last known owners. A lease source that was passed over may still move them.";
 
-/** @param {{flows: number, parked_flows?: number, last_known?: boolean}} row */
-export const parkedNote = ({ flows, parked_flows: parked, last_known: lastKnown }) =>
-  parked !== undefined && !lastKnown && h("span.via.doubt", { title: parkedMeans }, `${percent(parked, flows)} parked`);
+/** @param {{flows: number, requests?: number, parked_flows?: number, parked_requests?: number, last_known?: boolean}} row */
+export const parkedNote = ({ flows, requests = 0, parked_flows: parked = 0, parked_requests: logged = 0, last_known: lastKnown }) =>
+  parked + logged > 0 && !lastKnown && h("span.via.doubt", { title: parkedMeans }, `${percent(parked + logged, flows + requests)} parked`);
 
 /** @param {api.Coverage} [answer] The words about parked flows are given only if it may have some. */
 export function legend(answer) {
   const states = /** @type {const} */ (["final", "provisional", "real", "unconfirmed", "ghost", "quiet", "possible"]);
   const entry = (/** @type {Child} */ term, /** @type {string} */ meaning) => h("div", {}, h("dt", {}, term), h("dd", {}, meaning));
   return h("dl.legend", {}, states.map((state) => entry(badge(state), meanings[state])),
-    answer?.parking && [entry(badge("last_known"), meanings.last_known), entry(h("span.badge.doubtful", {}, "parked flows"), parkedMeans)]);
+    answer?.parking && [entry(badge("last_known"), meanings.last_known), entry(h("span.badge.doubtful", {}, "parked flows"), parkedMeans)],
+    Object.entries(terms).map(([term, meaning]) => entry(term, meaning)));
 }
 
 /** Lets a long name wrap between its parts, rather than inside one. @param {string} name */
@@ -108,12 +119,19 @@ export function chain(stops) {
 /** Stands in for an answer that has not come. A failure is told at the top of the page. */
 export const waiting = () => h("p.empty.waiting", {}, "No answer yet…");
 
-/** Says that a list is empty, without making that an all-clear. @param {string} what @param {api.Coverage} answer */
-export function nothing(what, answer) {
+/**
+ * Says that a list is empty, without making that an all-clear.
+ * @param {string} what @param {api.Coverage} answer
+ * @param {boolean} [usual] Such a list is often empty, so only a fault is worth an alarm.
+ */
+export function nothing(what, answer, usual) {
   const doubt = answer.warnings.length > 0 || answer.stale || answer.partial;
   if (!doubt) return h("p.empty", {}, `No ${what} in this range.`);
+  if (usual && !answer.stale && !answer.partial && answer.warnings.every(isRoutine)) {
+    return h("p.empty", {}, `No ${what} so far. A late lease may still change that for the newest calls.`);
+  }
   return [
-    answer.warnings.filter(isPending).map(warningLine),
+    answer.warnings.filter(isRoutine).map(warningLine),
     h("p.empty", {}, h("strong.caveat", {}, "Not an all-clear. "), `No ${what} found, but the warnings above may hide some.`),
   ];
 }
@@ -133,6 +151,13 @@ export function picker(label, value, options, choose) {
   const onchange = (/** @type {Event} */ event) => choose(/** @type {HTMLSelectElement} */ (event.target).value);
   return h("select", { "aria-label": label, value: String(value), onchange },
     options.map(([option, text]) => h("option", { key: option, value: String(option) }, text)));
+}
+
+/** Says what the rows of ranges count. @param {api.Coverage} answer */
+export function rangesNote({ ranges = {} }) {
+  const names = Object.entries(ranges).map(([name, prefixes]) => `${name} (${prefixes.join(", ")})`);
+  const shown = names.slice(0, 8).join(", ") + (names.length > 8 ? ` and ${names.length - 8} more` : "");
+  return names.length > 0 && h("p.more", { key: "ranges" }, h("span", {}, `A range stands for any of its addresses with no known tenant, a scheduler's too: ${shown}.`));
 }
 
 /** Says where the probes lose sight of a call. @param {api.Coverage} answer */

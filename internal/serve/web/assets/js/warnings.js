@@ -10,14 +10,20 @@ const list = new Intl.ListFormat("en");
 const grave = ["stale", "partial", "ingest_refusing", "no_ready_workloads", "not_relayed"];
 
 /**
- * A service that calls nothing always has this warning. At the top of its page it would
- * teach people to skip the others, so it is shown in place of the list that it is about.
+ * A healthy fleet has these, for each service that calls nothing and in each redeploy. At the top of
+ * a page they would teach people to skip the others, so they are shown at the list that they are about.
  * @param {api.Warning} warning
  */
-export const isPending = (warning) => warning.code === "leases_pending";
+export const isRoutine = (warning) => warning.code === "leases_pending" || warning.code === "address_churn";
 
 /** @param {api.Warning} warning */
-export const warningLine = ({ code, message }) => line(code.replaceAll("_", " "), wholeTimes(message), grave.includes(code));
+export const warningLine = ({ code, message }) => line(code.replaceAll("_", " "), folded(message), grave.includes(code));
+
+/** Folds the advice that ends a message, so that the rows stay on the first screen. @param {string} message */
+function folded(message) {
+  const [, what = message, advice] = /^(.*) What to do: (.*)$/s.exec(message) ?? [];
+  return [wholeTimes(what), advice && [" ", h("details.advice", {}, h("summary", {}, "What to do"), advice)]];
+}
 
 /** Keeps a line from breaking inside a time. @param {string} text */
 const wholeTimes = (text) => text.split(/(\d{4}-\d\d-\d\dT[\d:.]+Z)/).map((part, i) => (i % 2 ? h("time", {}, part) : part));
@@ -37,7 +43,7 @@ export function warnings({ answers, errors, missing, age }, status) {
     // Answers a moment apart give the same warning with other figures. Keep one answer's.
     const known = new Set(distinct.keys());
     (answer.warnings ?? []).forEach((warning, i) => {
-      if (isPending(warning) || (parked && warning.code === "lease_source_behind")) return;
+      if (isRoutine(warning) || (parked && warning.code === "lease_source_behind")) return;
       const gist = warning.code + warning.message.replace(/[\d.,]+/g, "");
       if (!known.has(gist)) distinct.set(distinct.has(gist) ? gist + i : gist, warning);
     });
@@ -61,7 +67,7 @@ function awaitedLine(awaited) {
   const named = awaited.slice(0, 3).map(({ source, since, passed_over }) =>
     source + (isSet(since) ? ` since ${clock(since)} UTC` : "") + (passed_over ? " (only flows in its scope wait for it)" : ""));
   if (awaited.length > named.length) named.push(`${count(awaited.length - named.length)} more`);
-  return awaited.length > 0 && line("awaited", `Leases are missing from ${list.format(named)}.`, false);
+  return awaited.length > 0 && line("awaited", folded(`Leases are missing from ${list.format(named)}. What to do: Rely only on confirmed rows meanwhile, and check any source that stays here.`), false);
 }
 
 /** @param {string} title @param {import("./dom.js").Child} message @param {boolean} isGrave */

@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { doubtfulFailures, failedShare, failingTables, troubleNote, unloggedNote } from "../failing.js";
 import { allWatched, averageRate, count, percent, several } from "../format.js";
-import { badge, chain, dialledNote, hideButton, inRequests, nothing, picker, serviceLink, waiting, whyLink, wordFor } from "../parts.js";
+import { badge, chain, dialledNote, hideButton, inRequests, nothing, picker, rangesNote, serviceLink, waiting, whyLink, wordFor } from "../parts.js";
 import { picture } from "../picture.js";
 import { adjust, depths, isHidden, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
@@ -87,6 +87,7 @@ function dependents(answer, filtered, failures) {
     ghostTable({ ...shared, id: "blast-ghosts", rows: ghosts?.ranked.services ?? [], total: ranked.likely_ghosts }),
     ranked.unlikely && h("p.more", { id: "blast-unlikely" }, h("span", {}, `${count(ranked.unlikely)} more are unlikely: their logged requests went elsewhere. The filter finds them.`)),
     called && unloggedNote("caller", failures),
+    rangesNote(answer),
     dialledNote(answer),
   ];
 }

@@ -4,7 +4,7 @@ import { plot, rates } from "../chart.js";
 import { h } from "../dom.js";
 import { doubtfulFailures, failedShare, failingTables, failureNote, troubleOf, unloggedNote } from "../failing.js";
 import { allWatched, averageRate, clock, count, percent, rate, several } from "../format.js";
-import { badge, breakable, dialledNote, hideButton, inRequests, latestRate, legend, member, nothing, parkedNote, serviceLink, stateOf, waiting, weightOf, whyLink } from "../parts.js";
+import { badge, breakable, dialledNote, hideButton, inRequests, latestRate, legend, member, nothing, parkedNote, rangesNote, serviceLink, stateOf, waiting, weightOf, whyLink } from "../parts.js";
 import { regionsNote } from "../regions.js";
 import { range, route } from "../route.js";
 import { ask, isPaused, slow } from "../store.js";
@@ -20,8 +20,9 @@ import { groupPicture } from "./group.js";
 const firstRows = { confirmed: 8, unconfirmed: 4, other: 3 };
 
 /** Counts a row's requests, if a log shows any. @param {api.Logged & {no_backend?: number}} row */
-const requestCount = ({ requests, no_backend: unserved }) => requests && [
-  h("span.via", { title: "In access logs, and in no total of flows" }, several(requests, "request")),
+const requestCount = ({ requests, sampled, no_backend: unserved }) => requests && [
+  sampled ? h("span.via", { title: "From traces, which may be a sample: they give no rate, and are no all-clear" }, several(requests, "sampled request"))
+    : h("span.via", { title: "In access logs, and in no total of flows" }, several(requests, "request")),
   unserved && h("span.via", { title: "The middlebox had no backend for these." }, `${count(unserved)} found no backend`),
 ];
 
@@ -107,7 +108,7 @@ function edgeGroups(service, side, answer, match) {
     return { ...shared, total, rows: isPaused() && more.length < among(answer).length ? among(answer) : more };
   };
   return [
-    !match && answer.total === 0 && (side === "caller" || answer.relays.length === 0) && nothing(`${side}s`, answer),
+    !match && answer.total === 0 && (side === "caller" || answer.relays.length === 0) && nothing(`${side}s`, answer, side === "callee"),
     failingTables(side, answer, match),
     table({
       ...shared, id: `real-${side}s`, title: "New, likely real", rows: answer.likely_real, total: answer.total_likely_real,
@@ -115,7 +116,7 @@ function edgeGroups(service, side, answer, match) {
     }),
     table({
       ...those(true, undefined, answer.total - answer.unconfirmed), id: `confirmed-${side}s`, title: "Confirmed", first: firstRows.confirmed,
-      note: answer.parking ? "seen in flows whose owners are final" : "seen in a settled window",
+      note: answer.parking ? "seen in flows whose owners are final" : "real, even if provisional",
     }),
     table({
       ...those(false, "last_known", lastKnown), id: `last-known-${side}s`, title: "Last known", first: firstRows.confirmed,
@@ -131,6 +132,7 @@ function edgeGroups(service, side, answer, match) {
     possibleCalls(service, side, answer),
     besideEdges(side, answer),
     answer.total > 0 && unloggedNote(side, answer),
+    rangesNote(answer),
     side === "caller" && dialledNote(answer),
   ];
 }
@@ -145,14 +147,14 @@ function edgeColumns(service, side, answer) {
     const beside = !e.confirmed && answer.edges.some((other) => other.caller === e.caller && other.callee === e.callee && `${other.via}` !== `${e.via}`);
     return !beside && history && series && !history.partial && plot(e.requests && series.requests && series.errors ? rates(history, series.requests, series.errors, true) : rates(history, series.flows, series.failed));
   };
-  const tally = (/** @type {api.Edge} */ e) => (e.requests
+  const tally = (/** @type {api.Edge} */ e) => (e.request_rate && e.requests
     ? `${several(e.requests, "request")}, ${percent(e.requests, answer.requests ?? 0)} of all that are logged`
     : `${several(e.flows, "flow")}, ${percent(e.flows, answer.flows)} of all flows; ${count(e.provisional_flows)} not final`);
   return [
     { title: "Service", kind: "subject", cell: (e) => [serviceLink(e[side]), failureNote(e, answer), way(e, service, side, answer), requestCount(e), parkedNote(e)] },
     { title: "Trend", kind: "trend", cell: trend },
     // A narrow screen has room for one rate, and a stale answer has only the average.
-    { title: route.to === null ? "Now/s" : "End/s", kind: answer.stale ? "number now minor" : "number now", cell: (e) => (e.requests ? latestRate({ ...e, latest: e.latest_requests, by_requests: true }) : latestRate(e)) },
+    { title: route.to === null ? "Now/s" : "At end/s", kind: answer.stale ? "number now minor" : "number now", cell: (e) => (e.request_rate ? latestRate({ ...e, latest: e.latest_requests, by_requests: true }) : latestRate(e)) },
     { title: "Avg/s", kind: answer.stale ? "number" : "number minor", cell: (e) => h("span", { title: tally(e) }, average(e, answer)) },
     { title: "State", kind: "state", cell: (e) => badge(stateOf(e)) },
     { title: "", kind: "actions", cell: (e) => [whyLink(e.caller, e.callee), hideButton(e[side])] },

@@ -2,7 +2,7 @@
 
 import { h } from "../dom.js";
 import { doubtfulFailures, failingTables, failureNote } from "../failing.js";
-import { count, duration, rate, span } from "../format.js";
+import { clock, count, duration, rate, span } from "../format.js";
 import { badge, hideButton, inRequests, latestRate, member, nothing, picker, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
 import { adjust, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
@@ -42,10 +42,20 @@ export function changesTab(service, inbound) {
       basePicker(),
       h("span.note", {}, callers && span(callers.base_from, callers.base_to)),
       filterBox("match", "Filter services")),
+    callers && deployTable(callers),
     h("div.columns", {},
       h("div", {}, callers ? groups("caller", callers, match ? callers : inbound) : waiting()),
       h("div", {}, callees ? groups("callee", callees) : waiting())));
 }
+
+/** @param {api.Deploys} answer */
+const deployTable = ({ deploys = [], total_deploys: total }) => table({
+  id: "deploys", title: "Deploys", first: 4, rows: deploys, total, key: (d) => JSON.stringify(d),
+  columns: [
+    { title: "Service", kind: "subject", cell: (d) => [serviceLink(d.service), h("span.via", {}, `got ${d.version} after ${d.previous}`, d.region && ` in ${d.region}`)] },
+    { title: "At", kind: "since", cell: (d) => clock(d.since) },
+  ],
+});
 
 function basePicker() {
   const offsets = [...new Set([...baselines, Number(route.base ?? baselines[0])])].sort((a, b) => a - b);
@@ -78,7 +88,7 @@ function groups(side, answer, failures = answer) {
   const found = changeCount(answer) + changeCount(answer.doubtful) + failures.total_failing;
   return [
     compared(answer)
-      ? found === 0 && nothing(`${filterText("match") ? "matching " : ""}changes in ${side}s`, answer)
+      ? found === 0 && nothing(`${filterText("match") ? "matching " : ""}changes in ${side}s`, answer, true)
       : h("p.empty", {}, h("strong.caveat", {}, "Not an all-clear. "), `No ${side}s were compared, since no probe watched one of the two ranges.`),
     failingTables(side, failures, filterText("match")),
     table({ ...shared(true), id: `real-${side}s`, title: `New ${side}s, likely real`, striking: true, rows: labelled("real"), total: unsure.total_likely_real }),
@@ -99,7 +109,7 @@ function columns(side, doubtful, open, answer) {
     { title: "Before", kind: "number minor", cell: (c) => [rate(c.base_rate), c.by_requests && inRequests()] },
     { title: "Avg/s", kind: "number minor", cell: (c) => [rate(c.rate), c.by_requests && inRequests()] },
     { title: "Change", kind: "number", cell: difference },
-    { title: route.to === null ? "Now/s" : "End/s", kind: "number now", cell: latestRate },
+    { title: route.to === null ? "Now/s" : "At end/s", kind: "number now", cell: latestRate },
     { title: "State", kind: "state", cell: (c) => (doubtful && c.confirmed ? badge("doubtful", open ? undefined : "A real call, but this change may be chance.") : badge(stateOf(c))) },
     { title: "", kind: "actions", cell: (c) => [c.rate > 0 && whyLink(c.caller, c.callee), hideButton(c[side])] },
   ];

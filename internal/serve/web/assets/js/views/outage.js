@@ -2,7 +2,7 @@
 
 import { h } from "../dom.js";
 import { clock, count, duration, iso, percent, several } from "../format.js";
-import { failedShare, isExpected, isRed, lasted, outageChips, outageHref, outageTable } from "../outages.js";
+import { failedShare, isExpected, isRed, lasted, outageChips, outageHref, outageTable, placeName } from "../outages.js";
 import { breakable, chain, figure, hideButton, serviceLink, waiting } from "../parts.js";
 import { picture } from "../picture.js";
 import { link, route } from "../route.js";
@@ -24,7 +24,8 @@ const causeLead = 15 * minute;
 /** @type {Record<api.Excuse, string>} */
 const excuses = {
   caller_left: "Callers left as the relays stopped", probe_stopped: "The middlebox's probe stopped", skips_windows: "These relays have paused before",
-  rerouted: "The proxy has since reached another service",
+  rerouted: "The proxy has since reached another service", turned_away: "The middlebox serves other callers",
+  late_relays: "Relays of that time came too late to be judged",
 };
 
 /** @param {string} word @param {Child} text @param {boolean} [grave] */
@@ -45,8 +46,9 @@ export function outageView(id) {
       h("div.figures", {}, figures(o).map((content) => h("div.figure", {}, content))),
       o.id !== id && line("corrected", "Late leases or flows changed the outage that this link was made for. This is the one that took its place."),
       cause(o, others),
-      facts(o),
-      h("section.panel", {}, paths(o), victims(o),
+      place(o), deploy(o), facts(o),
+      h("section.panel", {}, versions(o), paths(o), victims(o),
+        outageTable({ id: "outage-sharers", title: "Same place", note: "these began with it", first: 8, rows: others.filter((other) => sharePlace(o, other)) }),
         outageTable({ id: "outage-effects", title: "It explains", note: "the outages of its victims", rows: others.filter((other) => other.caused_by?.includes(o.service)) })),
       h("p.chips", { id: "onward" }, h("span.note", {}, "On the map at that time"), h("a", { href: mapHref(o, { service: o.service }) }, "Who calls it"),
         h("a", { href: mapHref(o, { service: o.service, view: "changes" }) }, "What changed"), h("a", { href: mapHref(o, { service: o.service, view: "blast" }) }, "What else breaks")),
@@ -98,14 +100,42 @@ function cause(o, others) {
     const its = others.find((other) => other.service === service && (!other.until || Date.parse(other.until) > Date.parse(o.since)));
     return its ? h("a.name", { href: outageHref(its) }, breakable(service)) : serviceLink(service);
   };
-  if (o.caused_by?.length) return line("explained", ["The outage of ", o.caused_by.map((service, i) => [i > 0 && ", ", named(service)]), " explains it. Look there first."], isRed(o));
-  return o.root && line("root", `No other outage explains it.${o.pages ? " It pages." : ""}`, isRed(o));
+  const explains = o.may_be_root ? " may explain it. The calls would be the same if the fault were here." : " explains it. Look there first.";
+  if (o.caused_by?.length) return line("explained", ["The outage of ", o.caused_by.map((service, i) => [i > 0 && ", ", named(service)]), explains], isRed(o));
+  return o.root && line("root", `No other outage explains it.${o.or_root ? ` The calls would be the same if the fault were in ${o.or_root.join(" or ")}.` : ""}${o.pages && !o.pages_as ? " It pages." : ""}`, isRed(o));
 }
+
+/** @param {api.Outage} o @param {api.Outage} other */
+const sharePlace = (o, other) => Boolean(o.shared_by && other.shared_by) && placeName(o.shared ?? {}) === placeName(other.shared ?? {}) && String(o.regions) === String(other.regions);
+
+/** @param {api.Outage} o */
+const place = (o) => o.shared && line(placeName(o.shared), o.shared_by
+  ? `${several(o.shared_by, "service")} began to fail there together.${o.pages_as ? " They page as one alert." : ""}`
+  : "Its failures beyond the usual rate all went there, and its other calls are as usual.", isRed(o));
+
+/** @param {api.Outage} o */
+function deploy(o) {
+  if (!o.deploy) return null;
+  const { version, since, confined } = o.deploy;
+  const verdict = confined ? "Its failures beyond the usual rate all went to that version." : "That alone does not make it the cause.";
+  return line("deploy", `It got version ${version} at ${clock(since)} UTC. ${verdict}`, confined && isRed(o));
+}
+
+/** @param {api.Outage} o */
+const versions = (o) => table({
+  id: "versions", title: "Failures by version", note: "good calls are not counted by version", rows: o.deploy?.versions ?? [], key: (v) => v.version,
+  columns: [
+    { title: "Version", kind: "subject", cell: (v) => [h("span.name", {}, breakable(v.version)), v.version === o.deploy?.version && h("span.via", {}, "new")] },
+    { title: "Failed", kind: "number", cell: (v) => count(v.failed) },
+    { title: "Workloads", kind: "number wide", cell: (v) => count(v.workloads) },
+  ],
+});
 
 /** @param {api.Outage} o */
 const facts = (o) => [
   o.unwatched_since && line("not watched", `The probes or logs that showed it have been missing since ${clock(o.unwatched_since)} UTC. Only good calls end it.`, true),
   o.not_seen_to_recover && line("not seen to recover", "It ended because its calls or their sources went away, and not with good calls."),
+  o.excuse === "turned_away" && line("turned away", `${excuses[o.excuse]}, so this may be a rate limit.`),
   o.kind === "unrelayed" && line("not relayed", ["Calls for it went into a middlebox, and did not come out. No flow need fail.", o.excuse && ` ${excuses[o.excuse]}, so nothing may be wrong.`]),
   o.released && line("no address", "Some of these calls went to addresses that it last held."),
   o.unready && line("not ready", "It had no ready workload for some of this time."),

@@ -44,7 +44,7 @@ export function serviceView(service) {
       h("div.heading", {}, h("h1", {}, breakable(service)), inbound?.patterns ? h("span.tag", {}, several(inbound.patterns[0].services, "service")) : role(service),
         teamTags(service), outageChips(service), suggestions(inbound?.suggestions ?? []), regionPickers(clusterStatus()), teamFilter(), hiddenServices()),
       h("nav.tabs", { "aria-label": "Views of this service" }, tabs.map((tab, i) =>
-        h("a.figure", { href: link({ service, view: tab.view }), "aria-current": tab === current && "page", "aria-keyshortcuts": i + 1 }, tab.summary))),
+        h("a.figure", { href: link({ service, view: tab.view, depth: route.depth }), "aria-current": tab === current && "page", "aria-keyshortcuts": i + 1 }, tab.summary))),
       timeline("in", { callee: service }),
       current.body(),
     ],
@@ -139,7 +139,7 @@ function blastSummary(answer, inbound) {
   const folded = route.team || route.tier ? Infinity : ghostly + unlikely;
   const remote = confirmed + doubtful - folded - (total - faint);
   return figure("What else breaks", [amount(total - faint, total - faint === 1 ? "service" : "services"), caveat(answer, confirmed === 0)], [
-    victims(inbound), h("span.lesser", {}, `within ${several(Number(route.depth ?? 3), "call")}`), remote > 0 && h("span", {}, `+ ${count(remote)} remotely`),
+    victims(inbound), h("span.lesser", {}, `within ${several(Number(route.depth ?? 3), "call")}`), remote > 0 && h("span", { title: "They barely depend on it, or only through a service that much of the fleet calls. Report the first number." }, `+ ${count(remote)} remotely`),
     doubtful > folded && h("span.doubt", {}, `${count(doubtful - folded)} doubtful`),
   ]);
 }

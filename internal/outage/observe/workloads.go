@@ -1,0 +1,151 @@
+package observe
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/outage"
+)
+
+// A hit is one of a party's.
+type hit struct {
+	service index
+	outage.Hit
+}
+
+// addHits keeps a window's rows by IP as they are. Their labels are looked up only if the service has an outage.
+func (b *builder) addHits(w shard.WindowRows) {
+	for _, r := range w.Rows {
+		if p := &w.Paths[r.Path]; p.Kind.ByIP() && !p.Parked && r.Flows > 0 {
+			b.hits = append(b.hits, hit{index(p.Callee), hitOf(p, r)})
+		}
+	}
+}
+
+func hitOf(p *collapse.Path, r shard.WindowRow) outage.Hit {
+	if p.Kind == hop.FailedAt {
+		return outage.Hit{Kind: outage.FailedFlows, IP: r.Caller.IPHash(), Port: p.Port, Bad: r.Flows}
+	}
+	if p.Port > 0 {
+		return outage.Hit{Kind: outage.Slow, IP: r.Caller.IPHash(), Port: p.Port, Bad: r.Flows}
+	}
+	return outage.Hit{Kind: outage.Errors, IP: r.Caller.IPHash(), Bad: r.Flows}
+}
+
+// finishHits gives the input the hits of the listed parties.
+func (b *builder) finishHits(places *hop.PerService[index]) {
+	kept := b.hits[:0]
+	for _, h := range b.hits {
+		id := hop.ServiceID(h.service)
+		if h.service = places.Get(id); h.service > 0 || len(b.parties) > 0 && b.parties[0].Name == b.name(id) {
+			kept = append(kept, h)
+			b.starts[h.service].hits++
+		}
+	}
+	for i := range b.parties {
+		b.starts[i+1].hits += b.starts[i].hits
+	}
+	b.Input.hits = make([]outage.Hit, len(kept))
+	for _, h := range kept {
+		b.starts[h.service].hits--
+		b.Input.hits[b.starts[h.service].hits] = h.Hit
+	}
+}
+
+// A directory has the leases of all regions.
+type directory struct {
+	table   Leases
+	regions control.Regions
+}
+
+// A roster has the workloads of one service, as the leases stand when it is asked.
+type roster struct {
+	*Input
+	name Name
+}
+
+// A placeKey names a place, and a kind of the calls to it.
+type placeKey struct {
+	region, name string
+	level        outage.Level
+	kind         outage.Kind
+}
+
+// Well is asked only of the input's own window, and by every service that fails in a place.
+func (r roster) Well(at hop.Window, kind outage.Kind, l outage.Level, name string) int {
+	count, _ := r.well.LoadOrStore(placeKey{r.name.Region, name, l, kind}, sync.OnceValue(func() int {
+		return outage.CountWell(func(yield func(outage.Count, func() []outage.Workload) bool) {
+			for i := range r.parties {
+				other := roster{r.Input, r.parties[i].Name}
+				if other.name.Region == r.name.Region && !yield(other.calls(index(i), kind), func() []outage.Workload { return other.Workloads(at.Start(), at.End(), false) }) {
+					return
+				}
+			}
+		}, l, name)
+	}))
+	return count.(func() int)()
+}
+
+// calls sums those of a kind to the service, which is a party. Any request that took over a second may be slow.
+func (r roster) calls(service index, kind outage.Kind) (c outage.Count) {
+	for row := range r.rowsOf(service).all {
+		if kind == outage.FailedFlows && row.signal == flows || kind != outage.FailedFlows && row.signal == requests && row.port > 0 {
+			c.Calls, c.Bad = c.Calls+row.Calls, c.Bad+row.Bad
+		}
+	}
+	for _, h := range r.hitsOf(service) {
+		if kind == outage.Slow && h.Kind == kind {
+			c.Bad += h.Bad
+		}
+	}
+	return c
+}
+
+func (r roster) id(region string) (hop.ServiceID, bool) {
+	return r.directory.table.Service(r.directory.regions.StoredName(region, r.name.Service))
+}
+
+func (r roster) Workloads(from, to hop.Time, elsewhere bool) (all []outage.Workload) {
+	regions := []string{r.name.Region}
+	if elsewhere {
+		regions = []string{r.directory.regions.Name}
+		for _, peer := range r.directory.regions.Peers {
+			regions = append(regions, peer.Name)
+		}
+		regions = slices.DeleteFunc(regions, func(region string) bool { return region == r.name.Region })
+	}
+	for _, region := range regions {
+		id, known := r.id(region)
+		if !known {
+			continue
+		}
+		held := r.directory.table.Workloads(id, from)
+		all = slices.Grow(all, len(held))
+		for i := range held {
+			if w := &held[i]; w.From < to && w.Until > from {
+				all = append(all, outage.Workload{Site: outage.NewSite(w.Node, w.Zone, region, w.Version), IP: hop.HashIP(w.IP)})
+			}
+		}
+	}
+	return all
+}
+
+func (r roster) LastDeploy(before hop.Time) (version string, since hop.Time) {
+	if id, known := r.id(r.name.Region); known {
+		for _, d := range r.directory.table.Deploys(id) {
+			if d.Since < before {
+				version, since = d.Version, d.Since
+			}
+		}
+	}
+	return version, since
+}
+
+func (r roster) HasMany(level outage.Level) bool {
+	nodes, zones := r.directory.table.Spread()
+	return [...]bool{outage.Node: nodes, outage.Zone: zones, outage.Region: len(r.directory.regions.Peers) > 0}[level]
+}

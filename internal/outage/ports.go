@@ -1,0 +1,164 @@
+package outage
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+)
+
+// Bad calls have ports, and good ones show only which ports have answered. Invariant: a port is an outage's or a victim's
+// only if its own failures are beyond chance, so strays give it none, and neither do ports that are each used once.
+
+// maxPorts bounds a victim's ports, as of a scan.
+const maxPorts = 16
+
+// failures are the bad calls at one port.
+type failures struct {
+	_    struct{} `cbor:",toarray"`
+	Port uint16
+	Bad  int64
+}
+
+// failingPorts returns, in order, those whose failures in some cells are so much evidence, even if all good calls were theirs.
+func failingPorts(cells []cell, usual, evidence float64) []uint16 {
+	bad, good := map[uint16]int64{}, int64(0)
+	for _, c := range cells {
+		good += c.Calls - c.Bad + c.Elsewhere
+		for _, f := range c.Ports {
+			bad[f.Port] += f.Bad
+		}
+	}
+	maps.DeleteFunc(bad, func(_ uint16, n int64) bool { return excess(Count{good + n, n}, usual) < evidence })
+	return slices.Sorted(maps.Keys(bad))
+}
+
+// ports returns those at which a member has failed beyond chance, or any at which it has failed if there are none.
+func (p *path) ports() []uint16 {
+	ports := p.Ports
+	if len(ports) == 0 {
+		ports = failingPorts(p.Cells, p.usual(), 0)
+	}
+	return ports[:min(len(ports), maxPorts)]
+}
+
+// notePorts follows a window with bad calls.
+func (j *judging) notePorts(o *open, members []*path) {
+	var all []cell
+	for _, p := range members {
+		cells := from(p.Cells, o.Stretch[0].At)
+		if ports := failingPorts(cells, p.usual(), strong); len(ports) > 0 {
+			p.RecentPorts = ports[:min(len(ports), maxPorts)]
+			p.Ports = inserted(p.Ports, p.RecentPorts...)
+		}
+		all = append(all, cells...)
+	}
+	for _, port := range failingPorts(all, o.Usual, strong) {
+		if o.Kind == FailedFlows && !isIn(j.presumed, port) {
+			o.Ports = inserted(o.Ports, port)
+		}
+	}
+	o.Dark = j.isDark(o)
+}
+
+// isDark reports whether no call of this window got through to the ports at which an outage fails. Good calls then say nothing of it.
+func (j *judging) isDark(o *open) bool { return len(o.Ports) > 0 && !shares(j.w.OpenPorts, o.Ports) }
+
+// A rhythm has the windows in which a path has got through: the first, the last, and how many.
+type rhythm struct {
+	_           struct{} `cbor:",toarray"`
+	First, Last hop.Window
+	Windows     int
+}
+
+// silence returns the evidence that a path with some rows in a window no longer gets through.
+func (r rhythm) silence(rows []Row, w *Window) float64 {
+	if r.Windows == 0 || w.Partial || slices.ContainsFunc(rows, func(r Row) bool { return r.Bad < r.Calls }) {
+		return 0
+	}
+	all := float64(r.Last - r.First + 1)
+	return float64(w.At-r.Last) * math.Log((all+2)/(all+1-float64(r.Windows)))
+}
+
+// presumedOpen returns the ports of a known caller's failures that only seem closed. The service's calls have moved there, or the
+// caller's have, or history from before 0.6.0 has no ports: it has had good calls but at no known port, or the path was already failing at none.
+func (s *State) presumedOpen(w *Window) (ports []uint16) {
+	l, moved := &s.Lanes[FailedFlows], sync.OnceValue(w.portOfMostCalls)
+	for rows := range byPath(w.Flows.Rows) {
+		for i := 0; i < len(rows) && l.Total.Bad < l.Total.Calls; i++ {
+			r := &rows[i]
+			if r.Bad == 0 || r.Port == 0 || r.Released || isIn(s.OpenPorts, r.Port) {
+				continue
+			}
+			p := find(l.Paths, r.Path)
+			if p != nil && (len(s.OpenPorts) == 0 || p.Hurt != nil && len(p.ports()) == 0 || r.Port == moved() ||
+				p.Through.silence(rows, w) >= strong && r.Port != scanned && find(s.Lanes[ClosedPort].Paths, r.Path).beganAfter(p.Through.Last, r.Port)) {
+				ports = append(ports, r.Port)
+			}
+		}
+	}
+	return ports
+}
+
+// beganAfter reports whether a path, which may be nil, has failed at a port, and at none before a window.
+func (p *path) beganAfter(w hop.Window, port uint16) bool {
+	return p != nil && len(p.Cells) > 0 && p.Cells[0].At >= w && isIn(p.ports(), port)
+}
+
+// scanned stands for the ports of a scan.
+const scanned = math.MaxUint16
+
+// portOfMostCalls returns the port at which nearly all of a window's flows failed, or 0. No stale scrape has so many.
+func (w *Window) portOfMostCalls() uint16 {
+	bad, calls := map[uint16]int64{}, int64(0)
+	for i := range w.Flows.Rows {
+		r := &w.Flows.Rows[i]
+		bad[r.Port], calls = bad[r.Port]+r.Bad, calls+r.Calls
+	}
+	for port, n := range bad {
+		if n >= fewCalls && (Count{calls, n}).share() >= maxLevel && port != scanned {
+			return port
+		}
+	}
+	return 0
+}
+
+func isIn(ports []uint16, port uint16) bool {
+	_, found := slices.BinarySearch(ports, port)
+	return found
+}
+
+// shares reports whether a sorted set has any of some ports.
+func shares(ports, set []uint16) bool {
+	return slices.ContainsFunc(ports, func(port uint16) bool { return isIn(set, port) })
+}
+
+// inserted returns a sorted set with more ports. It never writes to the set.
+func inserted(set []uint16, ports ...uint16) []uint16 {
+	for _, port := range ports {
+		if i, found := slices.BinarySearch(set, port); !found {
+			set = slices.Insert(slices.Clip(set), i, port)
+		}
+	}
+	return set
+}
+
+// AtClosedPorts returns the paths that fail at ports which have never answered.
+func (s *State) AtClosedPorts() (victims []Victim) {
+	for _, p := range s.Lanes[ClosedPort].Paths {
+		if p.Hurt != nil {
+			victims = append(victims, Victim{Path: p.Path, Since: p.Hurt.Since, Ports: p.ports()})
+		}
+	}
+	return victims
+}
+
+// LastThrough returns the latest window in which a path got through, or 0 if none has or the port has never answered.
+func (s *State) LastThrough(by Path, port uint16) hop.Window {
+	if p := find(s.Lanes[FailedFlows].Paths, by); p != nil && isIn(s.OpenPorts, port) {
+		return p.Through.Last
+	}
+	return 0
+}

@@ -1,15 +1,0 @@
-# frames-4: flooded frames made a host state the callee as its guest
-
-**Found by** a tester, as frames-4.
-
-**Showed.** An unprobed machine's calls were missing with no notice, and an outsider's 20 datagrams were final as 60.
-
-**Cause.** The fix of lists-9 had a probe state any guest that another probed machine called. It then vouched for that address for 200 s, wherever it was.
-
-**Fix.** That fix is undone, since lists-9 costs only a needless notice or a delay.
-
-**Cost.** lists-9 is open again for every pod that makes no calls.
-
-**Test.** `TestWhoReportsACall` in `agent/internal/probe`.
-
-**Since 0.5.0** [no probe hides a call](probe-witnesses.md). That decision also deals with lists-9.

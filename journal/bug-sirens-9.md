@@ -1,13 +1,0 @@
-# sirens-9: a dead backend was `reached`
-
-**Found by** a tester of the fixes that keep a middlebox's outage for longer, which caused it. See [sirens-1](bug-sirens-1.md).
-
-**Showed.** Its page was lost.
-
-**Cause.** It had outlived some of the proxy's refusals.
-
-**Fix.** Only a service that had been called at most once a minute can be `reached`.
-
-**Cost.** Fewer services are excused as lookups, so a refusing proxy's DNS server can page ([legs-10](bug-legs-10.md)).
-
-**Test.** `TestStoriesThatLookAlikePageOnlyIfTheServiceIsDown` in `test/e2e`, whose story fails without the fix.

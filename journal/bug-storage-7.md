@@ -1,3 +1,0 @@
-# storage-7: founders that kept `--create` started a second cluster
-
-**Found by** a tester, as storage-7. It is the same bug as [upgrade-4](bug-upgrade-4.md), whose file has its cause, fix, cost and test.

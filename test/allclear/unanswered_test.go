@@ -1,0 +1,69 @@
+package allclear
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/query"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
+)
+
+// Two of checkout's addresses stop answering, and a late lease gives one of them to mail.
+func TestAnUnansweredCallIsNeverChargedToTheNextTenant(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const web, ingress, kept, reused, batch, files = 0, 1, 2, 3, 4, 5
+	h := startLogged(t, *firstSeed, []api.Event{
+		{Service: "web"}, {Service: "ingress", Role: api.RoleGateway}, {Service: "checkout"}, {Service: "checkout"}, {Service: "batch"}, {Service: "files"},
+	})
+	at := func(i int) netip.AddrPort { return netip.AddrPortFrom(address(i), 80) }
+	start := h.Now()
+	h.Run(5 * time.Second)
+	h.logLine(api.Request{Src: at(web), Dst: at(ingress), Backend: at(reused), Upstream: "checkout", Status: 200})
+	h.logLine(api.Request{Src: at(web), Dst: at(ingress), Backend: at(files), Upstream: "files", Status: 200, Interrupted: true})
+	h.Run(10 * time.Second)
+	h.lease(reused, api.Event{Service: "mail"}, 20*time.Second)
+	h.Run(10 * time.Second)
+	for _, dead := range []int{kept, reused} {
+		h.logLine(api.Request{Src: at(web), Dst: at(ingress), Backend: at(dead), Upstream: "checkout", Status: 502, SilentSeconds: 21})
+		h.logLine(api.Request{Src: at(batch), Dst: at(dead), Backend: at(dead), Stalled: true, Seconds: 20})
+	}
+	h.Run(4 * time.Minute)
+
+	early := query.Filter{Range: query.Range{From: start, To: start.Add(10 * time.Second)}}
+	failing := answer(h.cluster, func(e *query.Engine, done func(*api.FailingAnswer, *api.Error)) { e.Failing(early, done) })
+	if !slices.ContainsFunc(failing.Warnings, isInterrupted) {
+		t.Errorf("the list of failing services has the warnings %v", failing.Warnings)
+	}
+	for from, want := range map[time.Time]bool{start: true, start.Add(10 * time.Second): false} {
+		f := query.OutageFilter{Filter: query.Filter{Range: query.Range{From: from, To: from.Add(10 * time.Second)}}}
+		outages := answer(h.cluster, func(e *query.Engine, done func(*api.OutagesAnswer, *api.Error)) { e.Outages(f, done) })
+		if slices.ContainsFunc(outages.Warnings, isInterrupted) != want {
+			t.Errorf("the list of outages from %v has the warnings %v", from, outages.Warnings)
+		}
+	}
+	for callee, want := range map[string]string{
+		"checkout": "web 2/3; batch may have failed; ", "mail": "", "files": "web 0/1; interrupted",
+	} {
+		a, got := h.edges(query.Filter{Range: query.Range{From: start, To: start.Add(time.Minute)}, Callee: callee}), ""
+		for _, e := range a.Edges {
+			got += fmt.Sprintf("%s %d/%d; ", e.Caller, e.Errors, e.Requests)
+		}
+		for _, c := range a.PossibleCallers {
+			if c.Failed {
+				got += c.Caller + " may have failed; "
+			}
+		}
+		if slices.ContainsFunc(a.Warnings, isInterrupted) {
+			got += "interrupted"
+		}
+		if got != want || !a.IsFinal() {
+			t.Errorf("the callers of %s are %q, want %q", callee, got, want)
+		}
+	}
+}
+
+func isInterrupted(w api.Warning) bool { return w.Code == api.WarnInterrupted }

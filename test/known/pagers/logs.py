@@ -1,0 +1,126 @@
+"""What access logs and spans get wrong. The argument names the story, and CONTROL=1 leaves its trigger out."""
+
+import json
+
+from rig import CONTROL, Fleet, acquire, choose, every, need, past, release, stamp
+
+END = past(120)
+AT = END - 60
+
+
+def fleet():
+    """Has the gateway box, with no route, and the services web, cart and db."""
+    f = Fleet(END - 900)
+    for name in ("box", "web", "cart", "db"):
+        f.add(name, "gateway" if name == "box" else "service")
+    for t in every(1, f.start, END):
+        f.call(t, "cart", "db")
+    return f
+
+
+def request(f, t, client, box, backend, **more):
+    return {"time": stamp(t), "src": f.ips[client] + ":40000", "dst": f.ips[box] + ":80", "backend": f.ips[backend] + ":80", "status": 200, **more}
+
+
+def span(f, t, client, callee, **more):
+    return request(f, t, client, callee, callee, sampled=True, **more)
+
+
+def replay(c, f, requests):
+    head = {"source": "log", "run": "r", "watching_since": stamp(f.start)}
+    c.text("/v1/flows", {**head, "seq": 1, "complete_before": stamp(f.start), "requests": requests})
+    c.send(f, END)
+    c.text("/v1/flows", {**head, "seq": 2, "complete_before": stamp(END)})
+    c.wait("final_before", END)
+
+
+def read(c, f, proxy, lines):
+    """Replays a fleet, with some lines of box's log."""
+    with open(c.folder + "/access.log", "w") as file:
+        file.writelines(line + "\n" for line in lines)
+    c.send_leases(f.events, f.start)
+    c.send_flows([], f.start)
+    c.show("import", "--format", proxy, "--address", f.ips["box"], file.name)
+    c.replay(f, END)
+
+
+def logged(c, callee, field):
+    """Sums a field of web's edges to a service."""
+    edges = c.ask("edges", END - 900, END, caller="web", callee=callee)["edges"]
+    print(*edges, sep="\n")
+    return sum(e.get(field, 0) for e in edges)
+
+
+def forwarded(c):
+    """The inner proxy logs web as the client, and its line ends in the window before the outer one's."""
+    f = fleet()
+    f.add("inner", "gateway")
+    f.route("inner", 80, "db")
+    replay(c, f, [request(f, AT + CONTROL - 0.001, "web", "inner", "db"), request(f, AT + CONTROL, "web", "box", "inner")])
+    n = logged(c, "db", "requests")
+    need(n, "the request counts")
+    return n > 1 and "one request counts twice"
+
+
+def covered(c):
+    """A span ends in the window after its line."""
+    f = fleet()
+    f.route("box", 80, "db")
+    replay(c, f, [request(f, AT + CONTROL - 0.001, "web", "box", "db"), span(f, AT + CONTROL, "web", "box")])
+    n = logged(c, "db", "requests")
+    need(n, "the request counts")
+    return n > 1 and "a span counts beside its line"
+
+
+def unrouted(c):
+    """db answers cart with errors, and web too, by way of box. In the control box has a route."""
+    f, spans = fleet(), []
+    if CONTROL:
+        f.route("box", 80, "db")
+    for t in every(0.5, f.start, END):
+        f.call(t, "web", "box"), f.call(t, "box", "db")
+        spans += [span(f, t, *ends, status=500 if t >= END - 300 else 200) for ends in (("web", "box"), ("cart", "db"))]
+    replay(c, f, spans)
+    pages = [o["service"] for o in c.ask("outages", END - 300, END)["outages"] if o["pages"]]
+    need("db" in pages, "db pages")
+    return "box" in pages and "the gateway pages beside the service whose errors it passes on"
+
+
+def unmarked_stream(c):
+    """One of web's many calls is a stream. In the control its span says so."""
+    f = fleet()
+    replay(c, f, [span(f, t, "web", "db", seconds=0.01) for t in every(0.5, f.start, END)] + [span(f, AT, "web", "db", seconds=30, stream=CONTROL)])
+    return logged(c, "db", "slow") > 0 and "a stream counts as slow"
+
+
+def nginx(f, t, status):
+    return f'leasemap="{t:.3f} 0.001 {f.ips["web"]} {f.ips["box"]} 80 {status} pool {f.ips["db"]}:80 | {status} | - - - - *9"'
+
+
+def stale_endpoint(c):
+    """nginx calls db's address after that has gone to mail. In the control the log reaches back to db's last answer."""
+    f = fleet()
+    f.events += [release(AT - 20, f.ips["db"], "db-0"), acquire(AT - 10, f.ips["db"], "mail-0", "mail")]
+    read(c, f, "nginx", [nginx(f, AT - 30, 200)] * CONTROL + [nginx(f, AT, 502)])
+    return logged(c, "mail", "errors") > 0 and "the next tenant has the error"
+
+
+def broken_reply(c):
+    """db dies after its status. In the control nginx's error log goes to the same file."""
+    f = fleet()
+    error = f'2027/01/01 00:00:00 [error] 8#8: *9 reset while reading upstream, client: {f.ips["web"]}, server: , upstream: "http://{f.ips["db"]}:80/"'
+    read(c, f, "nginx", [error] * CONTROL + [nginx(f, AT, 200)])
+    need(logged(c, "db", "requests"), "the request counts")
+    return not logged(c, "db", "errors") and "a reply that broke off is good"
+
+
+def traefik_page(c):
+    """db has never given a good reply. In the control its service has the name of its router."""
+    f = fleet()
+    ends = {"ClientAddr": f.ips["web"] + ":40000", "ServiceAddr": f.ips["db"] + ":80", "RouterName": "db@file" if CONTROL else "shop@file"}
+    reply = {"ServiceName": "db@file", "DownstreamStatus": 500, "OriginStatus": 500, "DownstreamContentSize": 80}
+    read(c, f, "traefik", [json.dumps({"StartUTC": stamp(AT), "Duration": 1000, **ends, **reply})])
+    return not logged(c, "db", "errors") and "the service's own error is Traefik's"
+
+
+choose([forwarded, covered, unrouted, unmarked_stream, stale_endpoint, broken_reply, traefik_page])
