@@ -60,9 +60,6 @@ type Failing struct {
 	RecentRequests int64 `json:"recent_requests,omitempty"`
 	RecentErrors   int64 `json:"recent_errors,omitempty"`
 	ByRequests     bool  `json:"by_requests,omitempty"`
-	// Kind is slow if the outage is, and otherwise absent. The row then counts Slow requests, and no errors.
-	Kind       OutageKind `json:"kind,omitempty"`
-	RecentSlow int64      `json:"recent_slow,omitempty"`
 	// Ongoing is true if the caller had not been seen to recover as the range ends.
 	Ongoing bool `json:"ongoing"`
 	// Inconclusive is true if the failures have made no outage, or nothing has shown theirs to be over. It is no all-clear, and no alarm.
@@ -116,7 +113,7 @@ type Failing struct {
 // AsJudged returns the row with the counts that its verdict is about in place of its flows.
 func (f Failing) AsJudged() Failing {
 	if f.ByRequests {
-		f.Flows, f.Failed, f.RecentFlows, f.RecentFailed = f.Requests, f.Errors+f.Slow, f.RecentRequests, f.RecentErrors+f.RecentSlow
+		f.Flows, f.Failed, f.RecentFlows, f.RecentFailed = f.Requests, f.Errors, f.RecentRequests, f.RecentErrors
 	}
 	return f
 }

@@ -207,8 +207,6 @@ type Dependent struct {
 	// RecentRequests and RecentErrors are given instead if the row is ByRequests.
 	RecentRequests int64 `json:"recent_requests,omitempty"`
 	RecentErrors   int64 `json:"recent_errors,omitempty"`
-	// RecentSlow takes the place of RecentErrors if the row is of a slow outage.
-	RecentSlow int64 `json:"recent_slow,omitempty"`
 }
 
 // ChangesAnswer is the answer to GET /v1/changes: how the edges in a range differ

@@ -39,8 +39,6 @@ type Request struct {
 	// Sampled says that it is a client's span, and that others may have gone unreported. It is counted as a Sidecar's is, but
 	// is followed past a middlebox, and is left out of any window in which an access log has the same client on its path.
 	Sampled bool `json:"sampled,omitempty"`
-	// Stream says that it lasts for as long as its ends like, and so is never slow. So does the status 101.
-	Stream bool `json:"stream,omitempty"`
 	// Interrupted says that its reply broke off after a good status, and that the log does not show whether the client left or the
 	// backend failed. It is no error, and answers warn of it.
 	Interrupted bool `json:"interrupted,omitempty"`
@@ -93,13 +91,12 @@ type Logged struct {
 	Requests int64 `json:"requests,omitempty"`
 	// Errors is the part of Requests that had a status of 500 or more, or no reply.
 	Errors int64 `json:"errors,omitempty"`
-	// Slow is the part that took too long, and Sampled the part that are spans. Those may be only some of the calls,
-	// so they are in no rate, and show no call to be absent. Edges, relays and their sums have both.
-	Slow    int64 `json:"slow,omitempty"`
+	// Sampled is the part that are spans. Those may be only some of the calls,
+	// so they are in no rate, and show no call to be absent. Edges, relays and their sums have it.
 	Sampled int64 `json:"sampled,omitempty"`
 }
 
 // Plus returns the sum of l and m.
 func (l Logged) Plus(m Logged) Logged {
-	return Logged{l.Requests + m.Requests, l.Errors + m.Errors, l.Slow + m.Slow, l.Sampled + m.Sampled}
+	return Logged{l.Requests + m.Requests, l.Errors + m.Errors, l.Sampled + m.Sampled}
 }

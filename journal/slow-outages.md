@@ -1,5 +1,7 @@
 # Telling slow requests from usual ones
 
+This feature is [set aside](set-aside.md).
+
 ## The problem
 
 In the shop, replies of 1.5 s slowed six callers, and the answer was "No failing services". A fixed bar would page for every report and long poll, so the bar is four times a path's usual 99th percentile.

@@ -87,7 +87,7 @@ func TestABatchOfVersion1IsARetryOfItsFormInVersion2(t *testing.T) {
 
 func TestBatchesKeepEveryFieldOfEveryRequest(t *testing.T) {
 	requests := []Request{
-		{Time: 9, Src: Addr4(1), Dst: Addr4(2), SrcPort: 3, DstPort: 4, Backend: Addr{5, 6, 7, 8}, BackendPort: 9, Status: 503, Upstream: 1 << 31, Duration: 3600e9, Precision: 60e9, Stream: true},
+		{Time: 9, Src: Addr4(1), Dst: Addr4(2), SrcPort: 3, DstPort: 4, Backend: Addr{5, 6, 7, 8}, BackendPort: 9, Status: 503, Upstream: 1 << 31, Duration: 3600e9, Precision: 60e9},
 		{Time: 10, Src: Addr4(1), Dst: Addr4(2), Backend: Addr4(3), Interrupted: true, Stalled: true, SilentSeconds: 1 << 20},
 		{Time: 5, Src: Addr4(3), Dst: Addr4(2), DstPort: 80, Precision: 1e6, Sidecar: true, Sampled: true},
 	}

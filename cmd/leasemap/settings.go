@@ -41,7 +41,7 @@ func newSetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:     "set NAME VALUE",
 		Short:   "Change a setting for the whole cluster",
-		Example: "  leasemap settings set retention 90d\n  leasemap settings set history-budget 50GB\n  leasemap settings set slow-after:reports 8s",
+		Example: "  leasemap settings set retention 90d\n  leasemap settings set history-budget 50GB",
 		Args:    cobra.ExactArgs(2),
 	}
 	f.register(cmd)

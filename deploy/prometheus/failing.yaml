@@ -25,8 +25,7 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: >-
-            Calls to {{ $labels.service }} are
-            {{ if printf "leasemap_failing_slow{service=%q}" $labels.service | query }}slow{{ else }}failing{{ end }}
+            Calls to {{ $labels.service }} are failing
             {{- range printf "topk(1, leasemap:failing:paging{service=%q,regions!=''})" $labels.service | query }} in {{ .Labels.regions }}{{ end -}}
             , and no other outage explains it
             {{- range printf "topk(1, leasemap:failing:paging{service=%q,cause!=''})" $labels.service | query }}. {{ .Labels.cause }}{{ end }}

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -27,10 +26,10 @@ func (n *Node) Settings() (api.SettingsAnswer, *api.Error) {
 		return api.SettingsAnswer{}, errStarting
 	}
 	a, defaults := api.SettingsAnswer{Node: n.cfg.Replica.Name}, control.DefaultSettings()
-	for _, s := range append(control.AllSettings(), view.Settings.SlowAfter.Settings()...) {
+	for _, s := range control.AllSettings() {
 		value, flag := *s.In(&view.Settings), *s.In(&n.cfg.Settings)
 		row := api.Setting{Name: s.Name, Value: s.Format(value), Default: s.Format(*s.In(&defaults)), Help: s.Help}
-		if flag != 0 && flag != value && !strings.HasPrefix(s.Name, control.SlowAfterPrefix) {
+		if flag != 0 && flag != value {
 			row.Flag = s.Format(flag)
 		}
 		a.Settings = append(a.Settings, row)

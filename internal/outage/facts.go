@@ -21,8 +21,6 @@ func (j *judging) noteFacts(o *open) {
 	}
 	if o.Kind == Errors {
 		j.noteDeclined(o, members)
-	}
-	if o.Kind == Errors || o.Kind == Slow {
 		j.noteSpans(o)
 	}
 	last := o.Cells[len(o.Cells)-1]

@@ -125,8 +125,6 @@ type Victim struct {
 	// Served means that it is a relay whose middlebox's log shows no more errors than usual. Its failures are then
 	// health checks, or attempts that were made again, and only the callers with more logged errors than usual are behind it.
 	Served bool
-	// Bar is the duration that its slow requests were over, if the outage is of that kind.
-	Bar hop.Bar `cbor:",omitempty"`
 	// Upstream is that of the calls that failed at RejectedAt. Each of its services has those same calls.
 	Upstream uint32 `cbor:",omitempty"`
 }

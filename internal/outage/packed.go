@@ -15,9 +15,8 @@ type Packed struct {
 	// Live is the whole state, if an outage goes on.
 	Live *State `cbor:",omitempty"`
 	// Data has the numbers, and Text the strings one after another.
-	Data  []byte `cbor:",omitempty"`
-	Text  string `cbor:",omitempty"`
-	Paces []pace `cbor:",omitempty"`
+	Data []byte `cbor:",omitempty"`
+	Text string `cbor:",omitempty"`
 	// Withheld is the state's.
 	Withheld hop.Window `cbor:",omitempty"`
 }
@@ -42,7 +41,7 @@ func (p *Packer) Pack(s *State) Packed {
 	}
 	p.coder = coder{data: p.data[:0], text: p.text[:0]}
 	p.state(s)
-	return Packed{Data: append([]byte(nil), p.data...), Text: string(p.text), Paces: s.Paces, Withheld: s.Withheld()}
+	return Packed{Data: append([]byte(nil), p.data...), Text: string(p.text), Withheld: s.Withheld()}
 }
 
 // Unpack returns a state that is good until the next call. So is the last that [Step] has made of it.
@@ -50,7 +49,7 @@ func (p *Packer) Unpack(from *Packed) (s State) {
 	if from.Live != nil {
 		return *from.Live
 	}
-	if s.Paces = from.Paces; len(from.Data) > 0 {
+	if len(from.Data) > 0 {
 		for kind := range s.Lanes {
 			s.Lanes[kind].Paths = p.paths[kind][:0]
 		}
@@ -80,7 +79,6 @@ type coder struct {
 func (c *coder) state(s *State) {
 	c.ports(&s.OpenPorts)
 	c.ports(&s.Presumed)
-	number(c, &s.SlowAfter)
 	for kind := range s.Lanes {
 		if l := &s.Lanes[kind]; c.has(len(l.Paths)+len(l.Past.Packed) > 0 || l.LastID != 0 || l.Past.From|l.Past.Last != 0 || l.Total != Count{} || l.Strangers != 0 || l.Withheld != 0 || l.Pools != [pools]pool{}) {
 			c.detector(l)

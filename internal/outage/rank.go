@@ -176,8 +176,8 @@ func findCauses(outages []Ranked, byService map[string][]int, expected func(stri
 		for _, v := range o.Victims {
 			for _, box := range outagesOf(byService, v.Via) {
 				switch other := &outages[box]; {
-				case o.Kind == Refused && o.Unready && other.Role == hop.Proxy, (o.Kind == Errors || o.Kind == Slow) && other.Kind == o.Kind:
-					link(i, box) // A proxy refuses calls for a backend that is gone, and any middlebox passes on its backend's errors and delays.
+				case o.Kind == Refused && o.Unready && other.Role == hop.Proxy, o.Kind == Errors && other.Kind == Errors:
+					link(i, box) // A proxy refuses calls for a backend that is gone, and any middlebox returns its backend's errors.
 				case o.Kind == Refused && v.entersBy(other.Service), o.Kind == Unrelayed && !o.Unready:
 					link(box, i) // A service gets nothing from a middlebox that is down, and is not the cause of that.
 				}

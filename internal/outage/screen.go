@@ -23,7 +23,6 @@ type Screen struct {
 		strangers float32
 	}
 	openPorts []uint16
-	paces     []pace
 }
 
 // screened has a path's key, which is never 0, in two halves.
@@ -82,7 +81,7 @@ func (s *Screen) slot(kind Kind, of PathKey) (at int, key screened) {
 
 // Screen returns that of a state in which no outage goes on.
 func (s *State) Screen() *Screen {
-	screen := &Screen{openPorts: s.OpenPorts, paces: s.Paces}
+	screen := &Screen{openPorts: s.OpenPorts}
 	for kind := range s.Lanes {
 		screen.used += len(s.Lanes[kind].Paths)
 	}
@@ -116,9 +115,6 @@ func (s *Screen) Step(w *Window) *Screen {
 	closed, known := next.closedPorts(w)
 	if w.Finality == Final || known { // Such a port may be presumed to be open.
 		return nil
-	}
-	if len(w.Timed) > 0 {
-		w, _ = (&State{Paces: s.paces}).withSlow(w)
 	}
 	next.bounds = slices.Clone(s.bounds)
 	for kind, signal := range w.signals() {

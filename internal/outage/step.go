@@ -13,9 +13,6 @@ type State struct {
 	Lanes [Unrelayed]detector
 	// OpenPorts has, in order, every port at which a flow has been seen to succeed, and those that are only Presumed to be open.
 	OpenPorts, Presumed []uint16
-	// Paces are in the order of their paths. SlowAfter is that of the latest window with slow requests.
-	Paces     []pace  `cbor:",omitempty"`
-	SlowAfter hop.Bar `cbor:",omitempty"`
 }
 
 // Step returns the state after a window, and the outages that it shows to have ended. Windows must come in
@@ -26,10 +23,6 @@ func Step(s State, w *Window) (State, []Outage) {
 	}
 	presumed := s.presumedOpen(w)
 	s.OpenPorts, s.Presumed = inserted(s.OpenPorts, presumed...), inserted(s.Presumed, presumed...)
-	w, known := s.withSlow(w)
-	if slices.ContainsFunc(w.Slow.Rows, func(r Row) bool { return r.Bad > 0 }) {
-		s.SlowAfter = w.SlowAfter
-	}
 	var ended []Outage
 	for kind, signal := range w.signals() {
 		if len(signal.Rows)+len(s.Lanes[kind].Paths) == 0 {
@@ -39,8 +32,6 @@ func Step(s State, w *Window) (State, []Outage) {
 		j.run()
 		s.Lanes[kind], ended = j.detector, append(ended, j.ended...)
 	}
-	ended = s.withBars(ended)
-	s.learn(w, known)
 	return s, ended
 }
 
@@ -77,7 +68,7 @@ func (s State) Ongoing() (outages []Outage) {
 			outages = append(outages, l.report(&l.Open[j]))
 		}
 	}
-	return s.withBars(outages)
+	return outages
 }
 
 // A detector judges one signal of one service.

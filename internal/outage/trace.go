@@ -23,7 +23,7 @@ type Hit struct {
 	_    struct{} `cbor:",toarray"`
 	Kind Kind
 	IP   hop.IPHash
-	// Port is 0 for errors. For requests that may be slow it is their bucket of durations.
+	// Port is 0 for errors.
 	Port uint16
 	Bad  int64
 }
@@ -104,9 +104,6 @@ func (t Trace) Step(before, after *State, w *Window, hits []Hit, roster Roster, 
 				now.Hits = append(now.Hits, h)
 			}
 		}
-		if kind == Slow {
-			now.Hits = slowest(now.Hits, now.Bad)
-		}
 		kept := append(slices.DeleteFunc(slices.Clone(t.Kept), func(s struck) bool { return s.Kind != kind }), now)
 		for i := range l.Open {
 			next.Open = append(next.Open, t.follow(l, &l.Open[i], kept, w, roster))
@@ -140,18 +137,6 @@ func (s struck) sampled(strays []stray) []stray {
 		}
 	}
 	return strays
-}
-
-// slowest returns the hits of the fewest longest buckets that have n requests. Each path has its own bar, and hits have no path.
-func slowest(hits []Hit, n int64) []Hit {
-	slices.SortStableFunc(hits, func(a, b Hit) int { return cmp.Compare(b.Port, a.Port) })
-	for i, h := range hits {
-		if n <= 0 && (i == 0 || h.Port != hits[i-1].Port) {
-			return hits[:i]
-		}
-		n -= h.Bad
-	}
-	return hits
 }
 
 // suspectSince returns the first window before another at which a new outage is at all likely to have begun.

@@ -135,9 +135,6 @@ type Window struct {
 	// A flow is bad if it failed. Refusals has the flows into the middleboxes that lead to the service.
 	// A request is bad in Errors if it had an error, and in Slow if it was slow.
 	Flows, Refusals, Errors, Slow Signal
-	// Timed, if it has any, takes the place of Slow. It is in the order of its paths. SlowAfter is the service's setting, or 0.
-	Timed     []Timed
-	SlowAfter hop.Bar
 	Watch
 	// OpenPorts has the ports at which a flow was seen to succeed.
 	OpenPorts []uint16

@@ -17,7 +17,7 @@ func (s *sharer) addLogs(l *logs) {
 	}
 	var all shard.Part
 	for i := range l.parts {
-		all.Join(&shard.Part{Late: l.parts[i].Late, Earlier: l.parts[i].Earlier, Unserved: l.parts[i].Unserved, Graded: l.parts[i].Graded, Usual: l.parts[i].Usual})
+		all.Join(&shard.Part{Late: l.parts[i].Late, Earlier: l.parts[i].Earlier, Unserved: l.parts[i].Unserved, Graded: l.parts[i].Graded})
 	}
 	all.Edges, all.Relays = slices.Clone(l.edges), slices.Clone(l.relays)
 	s.share.Logs = s.encode(&all)

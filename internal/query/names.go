@@ -27,7 +27,7 @@ func (r *reading) resolveNames() {
 	}
 	for i := range r.parts {
 		part := &r.parts[i]
-		for _, list := range []*[]shard.Edge{&part.Edges, &part.Through, &part.Relays, &part.Late, &part.Witnessed, &part.Undirected, &part.Graded, &part.Usual} {
+		for _, list := range []*[]shard.Edge{&part.Edges, &part.Through, &part.Relays, &part.Late, &part.Witnessed, &part.Undirected, &part.Graded} {
 			*list = slices.DeleteFunc(*list, func(e shard.Edge) bool { return nameless(e.Pair.Caller(), e.Pair.Callee(), e.Via) })
 		}
 		for _, list := range []*[]shard.Hop{&part.Hops, &part.LateHops, &part.UnmatchedHops} {

@@ -20,8 +20,8 @@ import (
 type logs struct {
 	parts []shard.Part
 	// All of these are sorted.
-	edges, relays, unserved, graded, usual []shard.Edge
-	carriers                               carriers
+	edges, relays, unserved, graded []shard.Edge
+	carriers                        carriers
 	// These are filled in for the whole graph.
 	clients clients
 	passed  map[shard.Pair]shard.Edge
@@ -46,7 +46,6 @@ func (e *Engine) readLogs(r *reading, done func()) {
 func (r *reading) useLogs(l *logs, own *reading) {
 	l.unserved = mergeEdges(nil, collect(l.parts, func(p *shard.Part) []shard.Edge { return p.Unserved }))
 	l.graded = mergeEdges(nil, collect(l.parts, func(p *shard.Part) []shard.Edge { return p.Graded }))
-	l.usual = mergeEdges(nil, collect(l.parts, func(p *shard.Part) []shard.Edge { return p.Usual }))
 	if l.carriers = carriersOf(l.edges); r.question.Kind == shard.Graph {
 		lines := l.withoutSpans(l.edges)
 		l.clients, l.passed = r.clientsOf(lines), sumPassed(lines)
@@ -145,16 +144,14 @@ func (r *reading) requestRate(e *shard.Edge, c shard.Counts) float64 {
 }
 
 // describeRequests adds an edge's requests to its description.
-func (r grading) describeRequests(row *api.Edge, e *shard.Edge, end *ending) {
+func (r *reading) describeRequests(row *api.Edge, e *shard.Edge, end *ending) {
 	c := r.logs.of(e)
 	if c.Flows == 0 {
 		return
 	}
 	seen := c.Total
 	seen.Add(&e.Total)
-	grades := r.of(e, c)
-	row.Durations, row.SlowAfterSeconds = grades.durations, grades.bar.Duration().Seconds()
-	row.Logged, row.FirstSeen, row.LastSeen = grades.Logged, seen.First.Start().UTC(), seen.Last.End().UTC()
+	row.Logged, row.FirstSeen, row.LastSeen = r.logs.logged(e, c), seen.First.Start().UTC(), seen.Last.End().UTC()
 	row.ParkedRequests = c.Parked
 	row.NoBackend, row.RequestRate = countsOn(r.logs.unserved, e).Flows, r.requestRate(e, c)
 	if end != nil && row.Sampled == 0 {

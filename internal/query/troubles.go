@@ -18,8 +18,6 @@ type trouble struct {
 	behind hop.ServiceID // The middlebox of one that is hit.
 	// spared and byRequests are as in api.Failing.
 	spared, byRequests bool
-	// slow means that its bad requests are slow ones.
-	slow bool
 }
 
 // worse returns the trouble with more failures of its own. Either may be nil.
@@ -74,7 +72,7 @@ func (r *reading) troubles(edges []shard.Edge) map[shard.Pair]*trouble {
 			continue
 		}
 		judged := f.AsJudged()
-		own := &trouble{kind: api.CallFailing, recent: hop.Count{Flows: judged.RecentFlows, Failed: judged.RecentFailed}, spared: f.Spared, byRequests: f.ByRequests, slow: f.Kind == api.OutageSlow}
+		own := &trouble{kind: api.CallFailing, recent: hop.Count{Flows: judged.RecentFlows, Failed: judged.RecentFailed}, spared: f.Spared, byRequests: f.ByRequests}
 		if pair := r.pairOf(f.Caller, f.Callee); pair.Caller() != shard.Any && !r.question.AllCallees() { // Further out in a radius, a virtual IP is only there for its own calls.
 			all[pair] = worse(all[pair], own)
 		}
@@ -164,8 +162,5 @@ func (b *blast) describeTrouble(d *api.Dependent, t *trouble) {
 	}
 	if t.byRequests {
 		d.RecentRequests, d.RecentErrors, d.RecentFlows, d.RecentFailed = d.RecentFlows, d.RecentFailed, 0, 0
-	}
-	if t.slow {
-		d.RecentSlow, d.RecentErrors = d.RecentErrors, 0
 	}
 }

@@ -86,7 +86,7 @@ func TestOutagesNameTheirDeployOrZone(t *testing.T) {
 }
 
 // Each region has three zones with a machine each, and mail and search on all of them.
-func TestALostMachineOfOneRegionPagesOnceAndASlowCanaryByItself(t *testing.T) {
+func TestALostMachineOfOneRegionPagesOnceAndACanaryByItself(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	all := startRegions(t, "east", "west")
@@ -111,12 +111,12 @@ func TestALostMachineOfOneRegionPagesOnceAndASlowCanaryByItself(t *testing.T) {
 	s.events[east] = append(s.events[east], old, canary)
 	var spans []api.Request
 	for i := range 3000 {
-		to, took := old.Address, 0.01
+		to, status := old.Address, uint16(200)
 		if i >= 2000 && i%4 == 0 {
-			to, took = canary.Address, 3
+			to, status = canary.Address, 500
 		}
 		dst := netip.AddrPortFrom(to, 80)
-		spans = append(spans, api.Request{Time: s.at(1 + i/10), Seconds: took, Src: netip.AddrPortFrom(east.host("web"), 0), Dst: dst, Backend: dst, Status: 200, Sampled: true})
+		spans = append(spans, api.Request{Time: s.at(1 + i/10), Src: netip.AddrPortFrom(east.host("web"), 0), Dst: dst, Backend: dst, Status: status, Sampled: true})
 	}
 	ok[api.FlowResponse](east.cluster, "/v1/flows", api.FlowRequest{Source: "spans", Run: "1", Seq: 1, Requests: spans[:2990], CompleteBefore: s.at(1)})
 	s.send(300, all...) // Until the spans are complete too, no window can close without these flows.
@@ -130,7 +130,7 @@ func TestALostMachineOfOneRegionPagesOnceAndASlowCanaryByItself(t *testing.T) {
 		}
 		const lost = " failing pages=true(node westb in region west) The failures are in node westb."
 		wantRows(t, r.name+"'s outages", slices.Sorted(slices.Values(rows)), "mail"+lost, "node:westb"+lost,
-			"pay slow pages=true The failures are on the new version v2.", "search"+lost)
+			"pay failing pages=true The failures are on the new version v2.", "search"+lost)
 		changes := whole(r, "/v1/changes?callee=pay&"+during(s.at(150), s.at(300)), func(a *api.ChangesAnswer) (api.Coverage, bool) { return a.Coverage, true })
 		if want := []api.Deploy{{Service: "pay", Version: "v2", Previous: "v1", Since: s.at(190).UTC(), Region: "east"}}; !slices.Equal(changes.Latest, want) {
 			t.Errorf("%s has the deploys %v", r.name, changes.Deploys)

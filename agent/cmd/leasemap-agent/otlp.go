@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"path"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -64,7 +63,6 @@ at /metrics.`,
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.listen, "listen", []string{"127.0.0.1:4317", "127.0.0.1:4318"}, "`HOST:PORT,...` for exports; each takes both gRPC and HTTP")
 	flags.BoolVar(&f.Direct, "direct", false, "take an export's own address for its spans' caller; wrong behind a Collector, a proxy or NAT")
-	flags.StringArrayVar(&f.Streams, "stream", nil, "spans whose name matches this `PATTERN`, such as '*/Watch*', are never slow; may be repeated")
 	flags.StringVar(&f.certificate, "tls-cert", "", "take exports over TLS, with the certificate in this `FILE`, which is read again when it changes")
 	flags.StringVar(&f.key, "tls-key", "", "the `FILE` with that certificate's key")
 	flags.StringVar(&f.Token, "export-token", "", "the bearer `TOKEN` that exports must have, or @FILE (or $LEASEMAP_EXPORT_TOKEN)")
@@ -79,11 +77,6 @@ at /metrics.`,
 func (f *otlpFlags) prepare(ctx context.Context) error {
 	if f.Delay < 0 || min(f.SpoolBytes, int64(f.Rate), int64(f.Remember), int64(len(f.listen))) <= 0 {
 		return errors.New("--delay can't be negative, --spool, --rate and --remember must be above 0, and --listen needs an address")
-	}
-	for _, pattern := range f.Streams {
-		if _, err := path.Match(pattern, ""); err != nil {
-			return fmt.Errorf("--stream %q: %w", pattern, err)
-		}
 	}
 	f.Token = cmp.Or(f.Token, os.Getenv("LEASEMAP_EXPORT_TOKEN"))
 	if file, named := strings.CutPrefix(f.Token, "@"); named {

@@ -28,7 +28,6 @@ const (
 	spareHost = 3
 	// callTimeout is how long a caller waits for a reply, and so how long nginx takes to log a request that hangs.
 	callTimeout = 2 * time.Second
-	slowReply   = 1500 * time.Millisecond
 	// A caller that waits out its timeout fails only a few times in quickVerdict, which may be chance.
 	quickVerdict, slowVerdict = 10 * time.Second, 30 * time.Second
 )
@@ -45,8 +44,7 @@ type shop struct {
 	named    bool
 	// status is what checkout answers, or 0 if it hangs.
 	status atomic.Int32
-	// delay is how long it takes, and tracer is nil unless the callers are traced.
-	delay  atomic.Int64
+	// tracer is nil unless the callers are traced.
 	tracer *tracer
 }
 
@@ -105,7 +103,6 @@ func (s *shop) open() {
 	s.status.Store(http.StatusOK)
 	s.serve("catalog", func(http.ResponseWriter, *http.Request) {})
 	s.checkout = s.serve("checkout", func(w http.ResponseWriter, r *http.Request) {
-		time.Sleep(time.Duration(s.delay.Load()))
 		if status := s.status.Load(); status != 0 {
 			w.WriteHeader(int(status))
 		} else {
@@ -157,11 +154,6 @@ func (s *shop) call(name, url string) {
 		if s.tracer != nil {
 			s.tracer.record(s.ip(name), url, start, response)
 		}
-	}
-	if s.fault == "slow" { // Its callers wait, and call on meanwhile.
-		c.Timeout = 10 * slowReply
-		once := get
-		get = func() { go once() }
 	}
 	go func() {
 		defer c.CloseIdleConnections()

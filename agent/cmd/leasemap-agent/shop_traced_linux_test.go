@@ -112,8 +112,6 @@ func (s *tracedShop) startCalls() {
 
 func (s *tracedShop) breakIt() {
 	switch s.fault {
-	case "slow":
-		s.delay.Store(int64(slowReply))
 	case "canary":
 		s.serve("spare", func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusInternalServerError) })
 		s.startLB(s.ip("checkout")+":8080", s.host(spareHost)+":8080 weight 3")
@@ -149,7 +147,7 @@ func TestATracedShopHasEveryVictimAndOnePageForEachFault(t *testing.T) {
 	rig.Need(t, "nginx", "haproxy")
 	const six = "checkout: billing cart mobile partner tv web"
 	want := map[string]string{
-		"crash": six, "500": six, "hang": six, "sidecar": six, "slow": six, "canary": "checkout: partner", "spare": ": ",
+		"crash": six, "500": six, "hang": six, "sidecar": six, "canary": "checkout: partner", "spare": ": ",
 		"redis": "redis: cart checkout", "postgres": "postgres: billing cart checkout mobile partner tv web",
 	}
 	fleet, leases := newSite(t), ""
@@ -171,9 +169,6 @@ func TestATracedShopHasEveryVictimAndOnePageForEachFault(t *testing.T) {
 	for _, s := range shops {
 		s.startCalls()
 	}
-	// One stall of a busy machine would raise the bars that paths learn, so this shop's is set.
-	_, err := fleet.ChangeSetting(t.Context(), api.SettingChange{Name: "slow-after:slow/checkout", Value: "1s"})
-	rig.Check(t, err)
 	fleet.awaitRequests(11 * len(shops))
 	broken, wrongPages := time.Now(), map[string]bool{}
 	for _, s := range shops {

@@ -44,8 +44,6 @@ type Config struct {
 	Token string
 	// Direct says that each export comes straight from the program that made its calls.
 	Direct bool
-	// Streams has patterns of [path.Match] for the names of spans that are streams.
-	Streams []string
 	// Rate bounds the client spans of a second, and Remember the ids that are kept to know a span again.
 	Rate, Remember int
 	// Delay is how long after its end a span may come. Progress trails by it.

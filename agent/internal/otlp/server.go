@@ -236,7 +236,7 @@ func (s *server) takeExport(ctx context.Context, r *http.Request, body []byte, f
 	if err != nil {
 		return nil, err
 	}
-	c := converter{now: time.Now(), streams: s.Streams}
+	c := converter{now: time.Now()}
 	if from, err := netip.ParseAddrPort(r.RemoteAddr); err == nil && s.Direct {
 		c.exporter = from.Addr().Unmap().WithZone("")
 	}

@@ -7,8 +7,6 @@ import (
 	"math"
 	"net/netip"
 	"net/url"
-	"path"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -30,7 +28,6 @@ const (
 	serverPort
 	fullURL
 	httpStatus
-	contentType
 	errorType
 	rpcSystem
 	rpcStatus
@@ -56,8 +53,6 @@ func fieldOf(key string) field {
 		return fullURL
 	case "http.response.status_code", "http.status_code":
 		return httpStatus
-	case "http.response.header.content-type", "http.response.header.content_type":
-		return contentType
 	case "error.type":
 		return errorType
 	case "rpc.system.name", "rpc.system":
@@ -131,7 +126,6 @@ type converter struct {
 	now time.Time
 	// exporter is the client of the spans that name none, if it is valid.
 	exporter netip.Addr
-	streams  []string
 	calls    []call
 	tally    tally
 }
@@ -189,15 +183,7 @@ func (c *converter) add(resource *attributes, s *span) outcome {
 	callee := wire.AddrFrom(peer)
 	c.calls = append(c.calls, call{xxhash.Sum64(name[:]), wire.Request{
 		Time: end, Duration: end - start, Src: wire.AddrFrom(client), Dst: callee, DstPort: port, Backend: callee, BackendPort: port,
-		Status: s.status(), Sampled: true, Stream: c.isStream(s),
+		Status: s.status(), Sampled: true,
 	}})
 	return counted
-}
-
-// isStream goes by what few spans show: no convention marks a streaming call.
-func (c *converter) isStream(s *span) bool {
-	return s.messages > 2 || strings.HasPrefix(s.attributes[contentType], "text/event-stream") || slices.ContainsFunc(c.streams, func(pattern string) bool {
-		matches, _ := path.Match(pattern, s.name) // The pattern has been checked.
-		return matches
-	})
 }

@@ -126,13 +126,6 @@ func TestSpansThatAreNoPlainCalls(t *testing.T) {
 			s.SetEndTimestamp(pcommon.NewTimestampFromTime(time.Now().Add(d)))
 		}
 	}
-	messages := func(n int) func(ptrace.Span) {
-		return func(s ptrace.Span) {
-			for range n {
-				s.Events().AppendEmpty().SetName("message")
-			}
-		}
-	}
 	for i, c := range []struct {
 		change func(ptrace.Span)
 		want   string
@@ -144,15 +137,9 @@ func TestSpansThatAreNoPlainCalls(t *testing.T) {
 		{endingIn(-2 * time.Hour), "bad_times"},
 		{endingIn(time.Hour), "too_new"},
 		{endingIn(-11 * time.Minute), "too_old"},
-		{messages(2), "stream false"},
-		{messages(3), "stream true"},
-		{func(s ptrace.Span) { s.SetName("etcd.KV/WatchAll") }, "stream true"},
-		{func(s ptrace.Span) {
-			s.Attributes().PutEmptySlice("http.response.header.content-type").AppendEmpty().SetStr("text/event-stream")
-		}, "stream true"},
 	} {
-		describe := func(c call) string { return fmt.Sprint("stream ", c.Stream) }
-		if got := convertOne(converter{streams: []string{"*/Watch*"}}, fromCart, attrs{"server.address": "10.0.0.2"}, c.change, describe); got != c.want {
+		describe := func(call) string { return "taken" }
+		if got := convertOne(converter{}, fromCart, attrs{"server.address": "10.0.0.2"}, c.change, describe); got != c.want {
 			t.Errorf("case %d gives %s, want %s", i, got, c.want)
 		}
 	}

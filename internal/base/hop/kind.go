@@ -33,8 +33,7 @@ const (
 	Relayed
 	// FailedAt rows count again, by IPKey, each failed flow to a workload.
 	FailedAt
-	// ErredAt rows count again, by IPKey, each request to a backend that had an error or took over a second.
-	// In place of a port they have 0 for an error, or else the duration's bucket.
+	// ErredAt rows count again, by IPKey, each request to a backend that had an error. Their port is 0.
 	ErredAt
 
 	kinds

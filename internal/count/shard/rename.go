@@ -26,7 +26,7 @@ func (to Renaming) party(p hop.Party) hop.Party { return hop.NewParty(to(p.Servi
 
 // partLists are those of a part that regions share, by type.
 type partLists struct {
-	edges     [9]*[]Edge
+	edges     [8]*[]Edge
 	ways      [2]*[]PairPath
 	sightings [2]*[]Sighting
 	hops      [3]*[]Hop
@@ -35,7 +35,7 @@ type partLists struct {
 
 func (p *Part) lists() partLists {
 	return partLists{
-		[...]*[]Edge{&p.Edges, &p.Through, &p.Relays, &p.Late, &p.Witnessed, &p.Undirected, &p.Unserved, &p.Graded, &p.Usual},
+		[...]*[]Edge{&p.Edges, &p.Through, &p.Relays, &p.Late, &p.Witnessed, &p.Undirected, &p.Unserved, &p.Graded},
 		[...]*[]PairPath{&p.Vouched, &p.VouchedRelays}, [...]*[]Sighting{&p.Earlier, &p.EarlierRelays},
 		[...]*[]Hop{&p.Hops, &p.LateHops, &p.UnmatchedHops}, [...]*[]Pair{&p.SetAside, &p.Passed, &p.Relayed},
 	}

@@ -198,28 +198,7 @@ func (r *reading) answerLogged(q Question, part *Part) error {
 	r.sum.Reset()
 	err = r.uncounted.addLogged(&r.sum, filter, true, max(q.From, r.start), q.To, nil, r.lateForwarding)
 	part.Late = r.edges(counted{Table: r.sum.Table}, anyRow)
-	return cmp.Or(err, r.listUsual(q, graded, part), r.lookBack(q, part, part.Relays))
-}
-
-// listUsual fills in the part's Usual, from its Graded.
-func (r *reading) listUsual(q Question, filter collapse.Filter, part *Part) error {
-	pairs := map[Pair]bool{}
-	for i := range part.Graded {
-		if bucket, timed := part.Graded[i].Target.Grade().Bucket(); timed && bucket >= int(hop.LeastUsualBar) {
-			pairs[part.Graded[i].Pair] = true
-		}
-	}
-	if len(pairs) == 0 {
-		return nil
-	}
-	from := history.Floor(q.From-history.TenMinutes, history.Minute)
-	if from < r.catalog.Fine {
-		from = history.Floor(from, history.Hour)
-	}
-	r.sum.Reset()
-	err := r.gather(new(history.Totals), filter, from, q.From)
-	part.Usual = r.edges(counted{Table: r.sum.Table}, func(p *collapse.Path, caller hop.Party) bool { return pairs[NewPair(caller.Service(), p.Callee)] })
-	return err
+	return cmp.Or(err, r.lookBack(q, part, part.Relays))
 }
 
 // clients sums the requests that went through a middlebox, or ended there, by client. Those that

@@ -1,9 +1,6 @@
 package join
 
 import (
-	"time"
-
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/wire"
@@ -26,14 +23,6 @@ func isFailure(marks uint32) bool {
 // hasIP reports whether bad calls to a party are counted by IP. A virtual IP says nothing of a workload.
 func hasIP(callee hop.Party) bool {
 	return callee.Role() != hop.VirtualIP && callee.Service() != hop.Unattributed
-}
-
-// longBucket returns the bucket of a request that took over a second, and is no stream, or else 0.
-func longBucket(g hop.Grade) uint16 {
-	if bucket, timed := g.Bucket(); timed && bucket > 0 && api.DurationBound(bucket-1) >= time.Second {
-		return uint16(bucket)
-	}
-	return 0
 }
 
 // appendFailedAt appends a flow that has been found, if it has a row with this callee.

@@ -47,9 +47,6 @@ const (
 	stalled hop.Grade = math.MaxUint8
 )
 
-// switchingProtocols is the status of a WebSocket.
-const switchingProtocols = 101
-
 type requestFlags uint8
 
 const (
@@ -120,12 +117,12 @@ func (d *decoder) requests(b *wire.Batch, p Period) iter.Seq[[]request] {
 }
 
 func gradeOf(d *wire.Details, i int) hop.Grade {
-	g := hop.NewGrade(time.Duration(d.Duration(i)), d.Stream(i) || d.Status(i) == switchingProtocols, d.Sampled(i))
+	g := hop.Sampled * hop.Grade(oneIf(d.Sampled(i)))
 	switch {
 	case d.Stalled(i):
 		return stalled
 	case d.Interrupted(i):
-		return g&hop.Sampled | hop.Interrupted
+		return g | hop.Interrupted
 	}
 	return g
 }
@@ -144,13 +141,13 @@ type joinedRequest struct {
 	hop      hop.Key
 	via      hop.Party // Of its middlebox, or hop.NoMiddlebox.
 	upstream uint32
-	ip       hop.IPHash // Its callee's, unless it was good and quick.
+	ip       hop.IPHash // Its callee's, if it had an error.
 	flags    requestFlags
 	grade    hop.Grade
 }
 
 func (j *joinedRequest) set(r *request, wide wideAddresses, owners *[requestEnds]hop.Party) {
-	if j.ip = 0; r.flags&erred != 0 || longBucket(r.grade) != 0 {
+	if j.ip = 0; r.flags&erred != 0 {
 		var spare address.Address
 		j.ip = hop.HashIP(wide.address(r.ends[callee], &spare).IP)
 	}
@@ -380,7 +377,7 @@ func (j *joinedRequest) appendKeys(lists *[len(requestSums)][]hop.Key) {
 	if lists[sum] = append(lists[sum], j.hop); failed {
 		lists[sum+1] = append(lists[sum+1], j.hop)
 	}
-	if bucket := longBucket(j.grade); (failed || bucket != 0) && sum == toBackend && hasIP(j.hop.Callee()) {
-		lists[erredAt] = append(lists[erredAt], hop.IPKey(j.ip, j.hop.Callee(), bucket*uint16(oneIf(!failed))))
+	if failed && sum == toBackend && hasIP(j.hop.Callee()) {
+		lists[erredAt] = append(lists[erredAt], hop.IPKey(j.ip, j.hop.Callee(), 0))
 	}
 }

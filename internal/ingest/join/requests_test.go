@@ -136,9 +136,8 @@ func (m *model) joinRequests(t totals, b sent, late bool) {
 }
 
 func (t totals) addByIP(r *wire.Request, backend hop.Party, failed, late bool) {
-	took := time.Duration(r.Duration)
-	if !late && (failed || took > time.Second && !r.Stream) && backend.Service() != hop.Unattributed && backend.Role() != hop.VirtualIP {
-		key := hop.IPKey(hop.HashIP(r.Backend), backend, uint16(api.DurationBucket(took)*int(oneIf(!failed))))
+	if !late && failed && backend.Service() != hop.Unattributed && backend.Role() != hop.VirtualIP {
+		key := hop.IPKey(hop.HashIP(r.Backend), backend, 0)
 		t.add(row{deltaKey{window: hop.Time(r.Time).Window(), kind: hop.ErredAt}, key}, hop.Count{Flows: 1})
 	}
 }

@@ -48,8 +48,6 @@ type Settings struct {
 	DeletedBefore, SummedBefore hop.Time `cbor:",omitempty"`
 	// HeldFrom keeps single windows beyond FineRetention, until their outages have been judged.
 	HeldFrom hop.Cap `cbor:",omitempty"`
-	// SlowAfter has the services that have such a setting.
-	SlowAfter *SlowBars `cbor:",omitempty"`
 }
 
 // WithDefaults returns s with the default in place of each zero duration.
@@ -72,7 +70,6 @@ func (s Settings) WithDefaults() Settings {
 		DeletedBefore:   s.DeletedBefore,
 		SummedBefore:    s.SummedBefore,
 		HeldFrom:        s.HeldFrom,
-		SlowAfter:       s.SlowAfter,
 	}
 }
 
@@ -126,9 +123,6 @@ func (c *core) changeSetting(change SettingChange) *api.Error {
 	value := setting.In(&c.Settings)
 	if *value != change.From && *value != change.To {
 		return api.Errorf(api.CodeConflict, "%s has just been changed to %s", change.Name, setting.Format(*value))
-	}
-	if setting.service != "" {
-		return c.Settings.setSlowAfter(setting.service, hop.Bar(change.To-1))
 	}
 	c.Settings.DeletedBefore = c.Settings.ExpiredBefore(c.publishedFinal())
 	c.Settings.SummedBefore = c.Settings.CoarseBefore(c.publishedFinal())

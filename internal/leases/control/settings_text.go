@@ -42,8 +42,6 @@ type Setting struct {
 	IsSize bool
 	// Choices, unless nil, names its values instead, from 1.
 	Choices []string
-	// service is set if the setting is that one's own. In then returns a copy.
-	service string
 }
 
 // AllSettings lists the settings in the order that they are shown.
@@ -87,12 +85,6 @@ func AllSettings() []Setting {
 
 // FindSetting returns the setting of that name.
 func FindSetting(name string) (Setting, *api.Error) {
-	if service, own := strings.CutPrefix(name, SlowAfterPrefix); own {
-		if err := api.CheckName("the service", service); err != nil {
-			return Setting{}, api.Errorf(api.CodeInvalid, "%.200v", err)
-		}
-		return slowAfterSetting(service), nil
-	}
 	var names []string
 	for _, s := range AllSettings() {
 		if s.Name == name {
@@ -100,7 +92,7 @@ func FindSetting(name string) (Setting, *api.Error) {
 		}
 		names = append(names, s.Name)
 	}
-	return Setting{}, api.Errorf(api.CodeNotFound, "no setting is named %.60q; they are %s, and %sSERVICE", name, strings.Join(names, ", "), SlowAfterPrefix)
+	return Setting{}, api.Errorf(api.CodeNotFound, "no setting is named %.60q; they are %s", name, strings.Join(names, ", "))
 }
 
 // Parse reads a value of the setting, which is never 0.

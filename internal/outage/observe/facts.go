@@ -56,7 +56,6 @@ func (f *facts) party(s hop.ServiceID) party {
 		p.Region, p.Service = f.view.Regions.Locate(p.Service)
 	}
 	p.Many = p.Service == api.Unattributed || kubename.IsNode(p.Service) || f.ranges()[s]
-	p.SlowAfter = f.view.Settings.SlowAfter.Of(p.Service)
 	return p
 }
 

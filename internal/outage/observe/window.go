@@ -71,7 +71,6 @@ func (l *layout) begin(s *share) *outage.Window {
 	*w = outage.Window{
 		At: in.At, More: in.End - in.At - 1, Finality: in.judged, Partial: in.partial, Watch: in.watch, OpenPorts: w.OpenPorts[:0],
 		Flows: reused(w.Flows), Refusals: reused(w.Refusals), Errors: reused(w.Errors),
-		Timed: w.Timed[:0], SlowAfter: s.party.SlowAfter,
 		Unready: s.party.Unready, NoAddress: s.party.NoAddress, Sends: s.party.Sends, Reaches: s.party.Reaches, Churning: s.party.Service == unattributed,
 	}
 	return w
@@ -164,14 +163,6 @@ func (l *layout) add(c *call) {
 
 // addRequests takes a row whose port is its grade plus one, or 0.
 func (l *layout) addRequests(r outage.Row) {
-	w := &l.window
-	grade := hop.Grade(r.Port - 1)
-	if bucket, timed := grade.Bucket(); timed && r.Port > 0 && r.Bad < r.Calls {
-		if n := len(w.Timed); n == 0 || w.Timed[n-1].Path != r.Path {
-			w.Timed = append(w.Timed, outage.Timed{Path: r.Path, Sampled: grade.IsSampled()})
-		}
-		w.Timed[len(w.Timed)-1].Durations[bucket] += r.Calls - r.Bad
-	}
-	r.Port, r.Sampled = 0, r.Port > 0 && grade.IsSampled()
-	w.Errors.Rows = append(w.Errors.Rows, r)
+	r.Port, r.Sampled = 0, r.Port > 0 && hop.Grade(r.Port-1).IsSampled()
+	l.window.Errors.Rows = append(l.window.Errors.Rows, r)
 }

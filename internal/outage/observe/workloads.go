@@ -30,9 +30,6 @@ func hitOf(p *collapse.Path, r shard.WindowRow) outage.Hit {
 	if p.Kind == hop.FailedAt {
 		return outage.Hit{Kind: outage.FailedFlows, IP: r.Caller.IPHash(), Port: p.Port, Bad: r.Flows}
 	}
-	if p.Port > 0 {
-		return outage.Hit{Kind: outage.Slow, IP: r.Caller.IPHash(), Port: p.Port, Bad: r.Flows}
-	}
 	return outage.Hit{Kind: outage.Errors, IP: r.Caller.IPHash(), Bad: r.Flows}
 }
 
@@ -90,16 +87,11 @@ func (r roster) Well(at hop.Window, kind outage.Kind, l outage.Level, name strin
 	return count.(func() int)()
 }
 
-// calls sums those of a kind to the service, which is a party. Any request that took over a second may be slow.
+// calls sums those of a kind to the service, which is a party.
 func (r roster) calls(service index, kind outage.Kind) (c outage.Count) {
 	for row := range r.rowsOf(service).all {
 		if kind == outage.FailedFlows && row.signal == flows || kind != outage.FailedFlows && row.signal == requests && row.port > 0 {
 			c.Calls, c.Bad = c.Calls+row.Calls, c.Bad+row.Bad
-		}
-	}
-	for _, h := range r.hitsOf(service) {
-		if kind == outage.Slow && h.Kind == kind {
-			c.Bad += h.Bad
 		}
 	}
 	return c

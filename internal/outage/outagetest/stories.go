@@ -21,9 +21,8 @@ const storyWindows = 300
 var Plots = len(plots)
 
 // New returns a seed's story.
-func New(seed uint64) *Story { return plots[seed%uint64(len(plots))].story(seed) }
-
-func (p plot) story(seed uint64) *Story {
+func New(seed uint64) *Story {
+	p := plots[seed%uint64(len(plots))]
 	s := &Story{Name: p.name, Windows: storyWindows, random: rand.New(rand.NewPCG(seed, 65))}
 	p.tell(s)
 	for _, v := range s.Services {

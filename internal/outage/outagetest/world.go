@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/outage"
 )
@@ -69,8 +68,6 @@ type Fault struct {
 	declined bool
 	// attempts is how long a middlebox goes on trying to relay.
 	attempts float64
-	// delay gives the seconds that it adds to a timed call.
-	delay func(t float64) float64
 }
 
 // A Service has what the judge is told of one, and what happened to it.
@@ -88,8 +85,6 @@ type Service struct {
 	// background is the share of calls that fail on a good day.
 	background float64
 	logged     bool
-	// slowAfter is its setting, if its callers are timed.
-	slowAfter hop.Bar
 	// blind is when the callers' probes and logs are missing, and unready when it has no ready workload.
 	blind, unready span
 	// relayBlind is when only the middleboxes' probes are.
@@ -119,8 +114,6 @@ type caller struct {
 	patience float64
 	// answered calls, as health checks are, end at the middlebox.
 	answered bool
-	// took, if set, gives the seconds that a call takes at a time, when no fault harms it.
-	took func(t float64) float64
 }
 
 // relay returns the path by which a caller's last middlebox reaches the service.
@@ -155,7 +148,6 @@ type rowKey struct {
 type tally struct {
 	signals  [outage.Slow + 1]map[rowKey]outage.Count
 	behind   map[outage.Path]map[outage.Path]int64
-	timed    map[outage.Path]*api.Durations
 	answered []uint16
 }
 
@@ -247,9 +239,6 @@ func (s *Story) call(v *Service, c *caller, t float64, y *tally) bool {
 		y.add(outage.Errors, rowKey{Path: c.Path, declined: fault != nil && fault.declined}, shows(outage.Errors) || s.chance(v.background))
 		y.add(outage.Slow, rowKey{Path: c.Path}, shows(outage.Slow) || s.chance(v.background/2))
 	}
-	if c.took != nil {
-		y.time(c, fault, t)
-	}
 	if fault != nil {
 		fault.harm(c.Path, t)
 	}
@@ -295,7 +284,7 @@ func (v *Service) window(i int, y *tally) outage.Window {
 		}
 		w.Flows.Rows = append(w.Flows.Rows, row)
 	}
-	w.Unready, w.Timed, w.SlowAfter = during(v.unready), y.timedRows(), v.slowAfter
+	w.Unready = during(v.unready)
 	sortRows(w.Flows.Rows)
 	sortRows(w.Errors.Rows)
 	sortRows(w.Slow.Rows)

@@ -225,13 +225,7 @@ func appendEdge(out []byte, e *api.Edge, times *timeCache) []byte {
 	out = times.append(append(out, `,"first_seen":`...), e.FirstSeen)
 	out = times.append(append(out, `,"last_seen":`...), e.LastSeen)
 	out = appendLogged(appendInt(out, `,"failed":`, e.Failed), e.Logged)
-	if out = appendNonzero(out, `,"no_backend":`, e.NoBackend); e.Durations != (api.Durations{}) {
-		out = append(append(out, `,"durations":`...), marshal(e.Durations)...)
-	}
-	if e.SlowAfterSeconds != 0 {
-		out = append(append(out, `,"slow_after_seconds":`...), marshal(e.SlowAfterSeconds)...)
-	}
-	out = appendRequestRate(out, e.RequestRate)
+	out = appendRequestRate(appendNonzero(out, `,"no_backend":`, e.NoBackend), e.RequestRate)
 	if !e.UnrelayedSince.IsZero() {
 		out = times.append(append(out, `,"unrelayed_since":`...), e.UnrelayedSince)
 	}
@@ -276,7 +270,7 @@ func appendNonzero[N int | int64](out []byte, key string, n N) []byte {
 
 func appendLogged(out []byte, l api.Logged) []byte {
 	out = appendNonzero(appendNonzero(out, `,"requests":`, l.Requests), `,"errors":`, l.Errors)
-	return appendNonzero(appendNonzero(out, `,"slow":`, l.Slow), `,"sampled":`, l.Sampled)
+	return appendNonzero(out, `,"sampled":`, l.Sampled)
 }
 
 func appendRequestRate(out []byte, rate float64) []byte {

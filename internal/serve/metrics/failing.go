@@ -29,7 +29,6 @@ func ServeFailing(to http.ResponseWriter, r *http.Request, a *api.OutagesAnswer)
 	since := gauge("since_timestamp_seconds", "When a service's outage began. Absent unless it goes on. It is a root only if it pages.", "service", "root", "severity")
 	info := gauge("service_info", "1 for each of those services, with the id of its outage, and its other suspects, deploy or place in words.", "service", "team", "tier", "regions", "outage", "cause")
 	expected := gauge("expected", "1 if all of that service's failures are expected. Absent otherwise.", "service")
-	slow := gauge("slow", "1 if that outage is of slow calls. Absent otherwise.", "service")
 	up.WithLabelValues().Set(flag(a != nil && !a.Stale && !a.Partial))
 	// A partial answer's outages are real, and one region's loss must not silence the others.
 	outages, causes := pagingAsOne(a)
@@ -40,9 +39,6 @@ func ServeFailing(to http.ResponseWriter, r *http.Request, a *api.OutagesAnswer)
 		l := a.Labels[s.Service]
 		since.WithLabelValues(s.Service, strconv.FormatBool(s.Pages), string(s.Severity)).Set(float64(s.Since.Unix()))
 		info.WithLabelValues(s.Service, l.Team, l.Tier, strings.Join(s.Regions, ","), s.ID, cmp.Or(causes[s.Service], strings.TrimSpace(suspects(a, s.OrRoot)+" "+s.Words()))).Set(1)
-		if s.Kind == api.OutageSlow {
-			slow.WithLabelValues(s.Service).Set(1)
-		}
 		if s.IsExpected() {
 			expected.WithLabelValues(s.Service).Set(1)
 		}

@@ -23,7 +23,7 @@ declare namespace api {
     service_labels?: Record<string, Labels>; ranges?: Record<string, string[]>;
   }
 
-  interface Logged { requests?: number; errors?: number; slow?: number; sampled?: number }
+  interface Logged { requests?: number; errors?: number; sampled?: number }
   interface Pair { caller: string; callee: string }
   interface Edge extends Logged {
     likely?: Likely; regions?: RegionFlows[]; parked_flows?: number; parked_requests?: number; last_known?: boolean;
@@ -43,7 +43,7 @@ declare namespace api {
     since: string; last_failed?: string; confirmed: boolean; front?: boolean; relay?: boolean; behind?: string[]; total_behind?: number;
     inconclusive?: boolean; onward?: string[][]; outage?: string; expected?: string;
     unrecovered?: boolean; ended?: string; or_earlier?: boolean; spared?: boolean; targets?: string[]; via?: string[]; uncertain?: boolean;
-    recent_requests?: number; recent_errors?: number; recent_slow?: number; kind?: "slow"; by_requests?: boolean;
+    recent_requests?: number; recent_errors?: number; by_requests?: boolean;
   }
   interface Failures {
     failing: Failing[]; total_failing: number; total_ongoing: number; total_inconclusive: number; total_failing_unconfirmed: number;
@@ -77,7 +77,7 @@ declare namespace api {
   interface Dependent extends Logged {
     service: string; depth: number; path: string[]; certainty: Certainty; likely?: Likely; flows: number; failed: number;
     dependence?: number; trouble?: "failing" | "hit" | "quiet"; recent_flows?: number; recent_failed?: number; behind?: string;
-    recent_requests?: number; recent_errors?: number; recent_slow?: number;
+    recent_requests?: number; recent_errors?: number;
   }
   interface Hub extends Dependent { beyond: number; failing_beyond: number }
   interface Ranking {

@@ -1,7 +1,6 @@
 package recompute
 
 import (
-	"fmt"
 	"net/netip"
 	"slices"
 	"time"
@@ -19,21 +18,17 @@ import (
 //     shows exactly one way. So it does from a backend that is a middlebox, unless it is a relay or a sidecar's,
 //     or that is another middlebox whose log has the same client in the window.
 //  4. It is an error if its status is 500 or more, or it had no reply.
-//  5. Its duration is in the first bucket whose bound it is not over, unless it is a stream or interrupted. An error that names
-//     an upstream and has no backend is in the first.
-//  6. A span passes no middlebox of its own, and goes on from any. It is left out if, in its window, a stop on its
+//  5. A span passes no middlebox of its own, and goes on from any. It is left out if, in its window, a stop on its
 //     path has logged a request of the same client, or such a line passed no middlebox and ends at one of those stops.
-//  7. A silent backend's owner must also be the same since it last answered, within that span. Otherwise the request has
+//  6. A silent backend's owner must also be the same since it last answered, within that span. Otherwise the request has
 //     no backend, unless nobody had the address at either time.
-//  8. A stalled connection is a failed witness if both its ends have an owner, and otherwise nothing.
+//  7. A stalled connection is a failed witness if both its ends have an owner, and otherwise nothing.
 
 const logged recordKind = "request"
 
 // A Grade is what a request has besides its path and its outcome.
 type Grade struct {
-	// Bucket is its place in api.Durations, unless it is a stream.
-	Bucket          int
-	Stream, Sampled bool
+	Sampled bool
 	// Unserved means that it is an error that names an upstream, and has no backend.
 	Unserved bool
 }
@@ -83,10 +78,6 @@ func (m *Map) countRequest(hops tally, scope api.Scope, r api.Request) {
 	}
 	h.kind, h.failed = logged, r.Status == 0 || r.Status >= 500
 	h.Sampled, h.Unserved = r.Sampled, h.failed && !r.Backend.IsValid() && r.Upstream != "" && !r.Sampled
-	h.Stream = (r.Stream || r.Interrupted || r.Status == 101) && !h.Unserved
-	for bound := 250 * time.Millisecond; nanos(r.Seconds) > bound && bound <= 64*time.Second && !h.Stream && !h.Unserved; bound *= 2 {
-		h.Bucket++
-	}
 	hops.add(window.Unix(), h, 1)
 }
 
@@ -129,19 +120,6 @@ func (c LoggedCall) String() string {
 	return c.Edge.String()
 }
 
-// A GradedCall is the spans of an edge or a relay, if its Bucket is 0, and otherwise an edge's requests in that bucket of durations.
-type GradedCall struct {
-	LoggedCall
-	Bucket int
-}
-
-func (c GradedCall) String() string {
-	if c.Bucket == 0 {
-		return c.LoggedCall.String() + ", sampled"
-	}
-	return fmt.Sprintf("%v, just over %v", c.LoggedCall, api.DurationBound(c.Bucket-1))
-}
-
 // addRequests adds those of one hop, unless they are spans that a log covers.
 func (c *collapser) addRequests(to Counts, h wireHop, requests, errors int64) {
 	call, _ := c.loggedCall(h)
@@ -150,10 +128,7 @@ func (c *collapser) addRequests(to Counts, h wireHop, requests, errors int64) {
 	}
 	addRow(to.Requests, to.Errors, call, requests, errors)
 	if h.Sampled {
-		to.Graded[GradedCall{call, 0}] += requests
-	}
-	if h.Bucket > 0 && !call.Relay {
-		to.Graded[GradedCall{call, h.Bucket}] += requests
+		to.Spans[call] += requests
 	}
 }
 
@@ -217,6 +192,6 @@ func (c Counts) addLogged(call LoggedCall, l api.Logged) {
 		addRow(c.Requests, c.Errors, call, l.Requests, l.Errors)
 	}
 	if l.Sampled > 0 {
-		c.Graded[GradedCall{call, 0}] += l.Sampled
+		c.Spans[call] += l.Sampled
 	}
 }

@@ -81,9 +81,9 @@ func (r Result) ByFleetNames() Result {
 		for call, requests := range w.Requests {
 			c.addLogged(LoggedCall{edge(call.Edge), call.Relay}, api.Logged{Requests: requests, Errors: w.Errors[call]})
 		}
-		for call, requests := range w.Graded {
+		for call, requests := range w.Spans {
 			call.Edge = edge(call.Edge)
-			c.Graded[call] += requests
+			c.Spans[call] += requests
 		}
 		renamed[i] = Window{w.Start, c}
 	}

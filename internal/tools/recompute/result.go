@@ -73,8 +73,8 @@ type Counts struct {
 	Unmatched, FailedUnmatched map[Sighting]int64
 	// Requests holds the lines of access logs, which are in no total either.
 	Requests, Errors map[LoggedCall]int64
-	// Graded counts some of them again.
-	Graded map[GradedCall]int64
+	// Spans counts some of them again.
+	Spans map[LoggedCall]int64
 }
 
 // NewCounts returns counts with no rows.
@@ -82,7 +82,7 @@ func NewCounts() Counts {
 	return Counts{
 		map[Hop]int64{}, map[Hop]int64{}, map[Edge]int64{}, map[Edge]int64{},
 		map[Relay]int64{}, map[Relay]int64{}, map[Sighting]int64{}, map[Sighting]int64{},
-		map[LoggedCall]int64{}, map[LoggedCall]int64{}, map[GradedCall]int64{},
+		map[LoggedCall]int64{}, map[LoggedCall]int64{}, map[LoggedCall]int64{},
 	}
 }
 
@@ -119,11 +119,6 @@ func FromAnswers(hops api.HopsAnswer, edges api.EdgesAnswer) Counts {
 		}
 		if c.addLogged(LoggedCall{Edge: edge}, api.Logged{Requests: e.Requests - e.NoBackend, Errors: e.Errors - e.NoBackend, Sampled: e.Sampled}); e.Flows > 0 || e.Requests == 0 {
 			c.AddEdge(edge, e.Flows, e.Failed)
-		}
-		for bucket, requests := range e.Durations {
-			if bucket > 0 && requests > 0 {
-				c.Graded[GradedCall{LoggedCall{Edge: edge}, bucket}] += requests
-			}
 		}
 	}
 	for _, r := range edges.Relays {
@@ -184,7 +179,7 @@ func (r Result) Sum(from, to time.Time) Counts {
 			add(sum.FailedRelays, w.FailedRelays)
 			add(sum.Requests, w.Requests)
 			add(sum.Errors, w.Errors)
-			add(sum.Graded, w.Graded)
+			add(sum.Spans, w.Spans)
 			add(sum.Unmatched, w.Unmatched)
 			add(sum.FailedUnmatched, w.FailedUnmatched)
 		}
@@ -229,7 +224,7 @@ func (c Counts) Diff(got Counts) []string {
 	return slices.Concat(diff("hop", c.Hops, got.Hops), diff("edge", c.Edges, got.Edges), diff("relay", c.Relays, got.Relays),
 		diff("failed flows of hop", c.FailedHops, got.FailedHops), diff("failed flows of edge", c.FailedEdges, got.FailedEdges),
 		diff("failed flows of relay", c.FailedRelays, got.FailedRelays), c.diffPossible(got),
-		diff("requests of", c.Requests, got.Requests), diff("errors of", c.Errors, got.Errors), diff("requests of", c.Graded, got.Graded))
+		diff("requests of", c.Requests, got.Requests), diff("errors of", c.Errors, got.Errors), diff("spans of", c.Spans, got.Spans))
 }
 
 func diff[R Row](kind string, want, got map[R]int64) []string {

@@ -93,9 +93,7 @@ func dependentRow(d api.Dependent) []string {
 	var note string
 	switch d.Trouble {
 	case api.CallFailing:
-		if note = failingNow(d.RecentFailed+d.RecentErrors, d.RecentFlows+d.RecentRequests); d.RecentSlow > 0 {
-			note = slowNow(d.RecentSlow, d.RecentRequests)
-		}
+		note = failingNow(d.RecentFailed+d.RecentErrors, d.RecentFlows+d.RecentRequests)
 	case api.CallHit:
 		note = hitBehind(d.Behind)
 	case api.CallQuiet: // Its state says so.

@@ -53,7 +53,7 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 	}
 	p.failing(&failed, a.Coverage)
 	confirmed, unconfirmed := partition(a.Edges, func(e api.Edge) bool { return e.Confirmed })
-	headers := []string{strings.ToUpper(string(side)), side.pick("TO", "FROM"), ">FLOWS", "RATES OF", ">AVG/S", ">NOW/S", ">SHARE", ">FAILED", ">REQUESTS", ">ERRORS", ">SLOW", "TREND", "STATE", "REGIONS", "VIA", "NOTE"}
+	headers := []string{strings.ToUpper(string(side)), side.pick("TO", "FROM"), ">FLOWS", "RATES OF", ">AVG/S", ">NOW/S", ">SHARE", ">FAILED", ">REQUESTS", ">ERRORS", "TREND", "STATE", "REGIONS", "VIA", "NOTE"}
 	trends, troubled := sparklines(series), victimsOf(&a.Failures)
 	row := func(e api.Edge) []string {
 		var member string
@@ -72,7 +72,7 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 		}
 		return []string{
 			side.pick(e.Caller, e.Callee), member, ofFlows(e.Flows, count(e.Flows)), unit, average, latest(now), share,
-			failures(e.Failed), failures(e.Requests), failures(e.Errors), failures(e.Slow), trend, edgeState(e), regions(e.Regions), path(e.Via),
+			failures(e.Failed), failures(e.Requests), failures(e.Errors), trend, edgeState(e), regions(e.Regions), path(e.Via),
 			cmp.Or(troubled.of(e), loggedNote(e, a.Edges), edgeNote(e, side.pick(cmp.Or(member, service), e.Callee))),
 		}
 	}

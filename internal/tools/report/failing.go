@@ -20,7 +20,7 @@ func failures(failed int64) string {
 // failing says who is failing to reach whom, and since when.
 func (p *Page) failing(a *api.Failures, c api.Coverage) {
 	p.unlogged(a)
-	headers := []string{"CALLER", "CALLEE", ">LAST 30S", ">FAILED", ">OF FLOWS", ">ERRORS", ">SLOW", ">OF REQUESTS", "SINCE", "UNTIL", "REGIONS", "NOTE"}
+	headers := []string{"CALLER", "CALLEE", ">LAST 30S", ">FAILED", ">OF FLOWS", ">ERRORS", ">OF REQUESTS", "SINCE", "UNTIL", "REGIONS", "NOTE"}
 	// Old history is kept by the hour, and probes may have fallen silent. The last flows seen are then not those of the last 30 s.
 	now, past := "Failing now", !slices.ContainsFunc(a.Failing, func(f api.Failing) bool {
 		return f.Ongoing && (f.LastFailed.IsZero() || c.To.Sub(f.LastFailed) <= time.Minute || c.AsOf.Sub(f.LastFailed) <= time.Minute)
@@ -40,7 +40,7 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 		if f.OrEarlier {
 			since += " or earlier"
 		}
-		return []string{f.Caller, f.Callee, recent, ofFlows(f.Flows, count(f.Failed)), ofFlows(f.Flows, count(f.Flows)), failures(f.Errors), failures(f.Slow), failures(f.Requests), since, last, regions(f.Regions), failingNote(f)}
+		return []string{f.Caller, f.Callee, recent, ofFlows(f.Flows, count(f.Failed)), ofFlows(f.Flows, count(f.Flows)), failures(f.Errors), failures(f.Requests), since, last, regions(f.Regions), failingNote(f)}
 	}
 	confirmed, unconfirmed := partition(a.Failing, func(f api.Failing) bool { return f.Confirmed })
 	ongoing, over := partition(confirmed, func(f api.Failing) bool { return f.Ongoing })
@@ -49,9 +49,6 @@ func (p *Page) failing(a *api.Failures, c api.Coverage) {
 	how := "are refused or have no answer"
 	if slices.ContainsFunc(ongoing, func(f api.Failing) bool { return f.ByRequests }) {
 		how = "are refused, have no answer or get an error"
-	}
-	if slices.ContainsFunc(ongoing, func(f api.Failing) bool { return f.Kind == api.OutageSlow }) {
-		how = "are refused, have no answer, get an error or are slow"
 	}
 	p.section(t, "%s (%s): calls that %s", now, count(t.total), how)
 	spared, hitting := partition(ongoing, func(f api.Failing) bool { return f.Spared })
@@ -146,14 +143,12 @@ func (v victims) of(e api.Edge) string {
 		return ""
 	}
 	for _, f := range slices.Backward(v[[2]string{e.Caller, e.Callee}]) {
-		switch own := f.Callee == e.Callee && e.Failed+e.Errors+e.Slow > 0; {
+		switch own := f.Callee == e.Callee && e.Failed+e.Errors > 0; {
 		case own && f.Outage == "": // The row's share is that of all the pair's paths.
 			return "failing now"
 		case e.NoBackend > 0 && f.Front && slices.Contains(e.Via, f.Callee):
 			return failingNow(f.RecentFailed, f.RecentFlows)
 		case !slices.Equal(f.Via, e.Via):
-		case f.Kind == api.OutageSlow:
-			return slowNow(f.RecentFailed, f.RecentFlows)
 		case own && len(e.Regions) > 1:
 			return failingNow(f.RecentFailed, f.RecentFlows) + " in " + regions(f.Regions)
 		case own, f.Callee != e.Callee:
@@ -183,10 +178,6 @@ func failingNow(failed, flows int64) string {
 		return "failing now"
 	}
 	return percent(failed, flows) + " failing now"
-}
-
-func slowNow(slow, requests int64) string {
-	return strings.Replace(failingNow(slow, requests), "failing", "slow", 1)
 }
 
 func hitBehind(middlebox string) string { return "hit behind " + middlebox }

@@ -23,12 +23,8 @@ func (p *Page) Failing(a *api.FailingAnswer) {
 		if s.OrEarlier {
 			since += " or earlier"
 		}
-		needs := "can't reach "
-		if s.Kind == api.OutageSlow {
-			notes, needs = append([]string{"calls are slow"}, notes...), "waits for "
-		}
 		if len(s.Needs) > 0 {
-			notes = append(notes, needs+someOf(s.Needs, len(s.Needs)))
+			notes = append(notes, "can't reach "+someOf(s.Needs, len(s.Needs)))
 		}
 		if len(s.OrRoot) > 0 {
 			notes = append(notes, "the root may be "+someOf(s.OrRoot, len(s.OrRoot)))

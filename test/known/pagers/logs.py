@@ -86,13 +86,6 @@ def unrouted(c):
     return "box" in pages and "the gateway pages beside the service whose errors it passes on"
 
 
-def unmarked_stream(c):
-    """One of web's many calls is a stream. In the control its span says so."""
-    f = fleet()
-    replay(c, f, [span(f, t, "web", "db", seconds=0.01) for t in every(0.5, f.start, END)] + [span(f, AT, "web", "db", seconds=30, stream=CONTROL)])
-    return logged(c, "db", "slow") > 0 and "a stream counts as slow"
-
-
 def nginx(f, t, status):
     return f'leasemap="{t:.3f} 0.001 {f.ips["web"]} {f.ips["box"]} 80 {status} pool {f.ips["db"]}:80 | {status} | - - - - *9"'
 
@@ -123,4 +116,4 @@ def traefik_page(c):
     return not logged(c, "db", "errors") and "the service's own error is Traefik's"
 
 
-choose([forwarded, covered, unrouted, unmarked_stream, stale_endpoint, broken_reply, traefik_page])
+choose([forwarded, covered, unrouted, stale_endpoint, broken_reply, traefik_page])

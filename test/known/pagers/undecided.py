@@ -1,6 +1,6 @@
 """Outages whose verdict claims more than their calls show. The argument names the story."""
 
-from rig import Fleet, acquire, choose, every, need, past, stamp, unix
+from rig import Fleet, acquire, choose, every, need, past, unix
 
 END = past(120)
 
@@ -89,17 +89,4 @@ def port_strays(c):
     return ["no row has shop's failures"] * (not any("shop" in row.get("behind", []) for row in rows))
 
 
-def nightly(c):
-    """A job's requests are slow for ten minutes at the same time each day."""
-    f = Fleet(END - 86400 - 3 * 3600)
-    ends = {"src": f.add("job") + ":40000", "dst": f.add("db") + ":80", "backend": f.add("db") + ":80", "status": 200, "sampled": True}
-    requests = [{"time": stamp(t), **ends, "seconds": 5 if (END - t) % 86400 <= 600 else 0.01} for t in every(10, f.start + 10, END, 5)]
-    c.text("/v1/flows", {"source": "spans", "run": "r", "seq": 1, "watching_since": stamp(f.start), "complete_before": stamp(f.start), "requests": requests})
-    calls(f, "job", "db", every(600, f.start, END))
-    c.send(f, END)
-    c.text("/v1/flows", {"source": "spans", "run": "r", "seq": 2, "complete_before": stamp(END)})
-    c.wait("final_before", END)
-    return [f"{name} pages on the second night" for name in pages(c)]
-
-
-choose([dropped_port, first_of_place, even_skew, lull, port_strays, nightly])
+choose([dropped_port, first_of_place, even_skew, lull, port_strays])

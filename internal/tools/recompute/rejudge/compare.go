@@ -10,7 +10,6 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
@@ -20,7 +19,6 @@ const remembered = 36 * 24 * time.Hour
 // A Cluster answers questions. A *client.Client is one.
 type Cluster interface {
 	Hops(context.Context, client.Query) (api.HopsAnswer, error)
-	Settings(context.Context) (api.SettingsAnswer, error)
 	Outages(context.Context, client.Query) (api.OutagesAnswer, error)
 }
 
@@ -52,17 +50,7 @@ func Compare(ctx context.Context, cluster Cluster, m *recompute.Map, result reco
 	if got.FinalBefore.Before(to) {
 		to = got.FinalBefore
 	}
-	settings, err := cluster.Settings(ctx)
-	if err != nil {
-		return Comparison{}, err
-	}
 	judged := Judge(m, result, to, region)
-	// Nothing records when such a setting was changed.
-	for _, s := range settings.Settings {
-		if service, own := strings.CutPrefix(s.Name, control.SlowAfterPrefix); own {
-			judged.barred = append(judged.barred, service)
-		}
-	}
 	judged.MayLag = true
 	return judged.Diff(got.Outages), nil
 }
@@ -73,14 +61,14 @@ func Compare(ctx context.Context, cluster Cluster, m *recompute.Map, result reco
 // has stopped. So a service's outages are compared only up to the first of those, or the first that goes on.
 func (j Judgement) Diff(got []api.Outage) (c Comparison) {
 	type detector struct {
-		service      string
-		closed, slow bool
+		service string
+		closed  bool
 	}
 	doubted := map[detector]time.Time{}
 	for i, o := range slices.Concat(j.Outages, got) {
 		goesOn := o.State != api.OutageFinal && (i < len(j.Outages) || j.MayLag)
 		unattempted := slices.ContainsFunc(o.Victims, func(v api.Victim) bool { return v.Relay && (v.Failed == nil || *v.Failed == 0) })
-		at := detector{o.Service, o.ClosedPort, o.Kind == api.OutageSlow}
+		at := detector{o.Service, o.ClosedPort}
 		if since, has := doubted[at]; (goesOn || unattempted || o.Kind == api.OutageUnrelayed || o.NotSeenToRecover || o.Coarse) && (!has || o.Since.Before(since)) {
 			doubted[at] = o.Since
 		}
@@ -89,9 +77,9 @@ func (j Judgement) Diff(got []api.Outage) (c Comparison) {
 	lines := func(outages []api.Outage) (all []string) {
 		for i := range outages {
 			o := &outages[i]
-			end, has := doubted[detector{o.Service, o.ClosedPort, o.Kind == api.OutageSlow}]
+			end, has := doubted[detector{o.Service, o.ClosedPort}]
 			over := !o.Until.IsZero() && !o.Until.After(j.Before) && (!has || !o.Until.After(end))
-			compared := !j.unsure[o.Service] && over && (o.Kind != api.OutageSlow || !slices.Contains(j.barred, o.Service))
+			compared := !j.unsure[o.Service] && over
 			if seen[o.ID] = seen[o.ID] || compared; compared {
 				all = append(all, describe(o)...)
 			}
@@ -148,10 +136,7 @@ func headline(o *api.Outage) string {
 }
 
 func outcome(o *api.Outage) string {
-	switch {
-	case o.Kind == api.OutageSlow:
-		return "requests were slow"
-	case o.ByRequests:
+	if o.ByRequests {
 		return "requests failed"
 	}
 	return "flows failed"

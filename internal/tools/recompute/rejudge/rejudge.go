@@ -29,8 +29,6 @@ type Judgement struct {
 	MayLag bool
 	// unsure has the services whose outages rest on more than those and leases: on an upstream's backends, on readiness, or on a route that is in doubt.
 	unsure map[string]bool
-	// barred has those whose slow outages rest on a setting.
-	barred []string
 }
 
 // Judge judges the windows of a map's result before a time. The map must count ports. Region is empty unless one has counted the flows.
@@ -172,7 +170,10 @@ func (f *facts) requestPath(c *recompute.Call, via collapse.Via) collapse.Path {
 	for _, middlebox := range c.Edge.Via.Names() {
 		f.passed[[2]string{middlebox, c.Edge.Callee}] = true
 	}
-	grade := hop.NewGrade(api.DurationBound(c.Grade.Bucket), c.Grade.Stream, c.Grade.Sampled)
+	grade := hop.Grade(0)
+	if c.Grade.Sampled {
+		grade = hop.Sampled
+	}
 	return collapse.Path{Kind: hop.Request, Via: via, Callee: f.id(c.Edge.Callee), Entry: f.endpoint(c.Entry).Party, Port: c.Entry.Port, Target: collapse.GradeTarget(grade)}
 }
 

@@ -1,7 +1,6 @@
 package rejudge
 
 import (
-	"context"
 	"net/netip"
 	"slices"
 	"strings"
@@ -9,7 +8,6 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
@@ -17,13 +15,8 @@ var start = time.Date(2024, 5, 1, 3, 0, 0, 0, time.UTC)
 
 func window(n int) time.Time { return start.Add(time.Duration(n) * recompute.WindowLength) }
 
+// judged has cart call db directly, and web through a gateway. All calls to db fail in windows 5 and 6, and in 15.
 func judged(more ...api.Event) Judgement {
-	m := shop(more...)
-	return Judge(m, m.Result(), window(22), "")
-}
-
-// shop has cart call db directly, and web through a gateway. All calls to db fail in windows 5 and 6, and in 15.
-func shop(more ...api.Event) *recompute.Map {
 	m, ends := recompute.New(), map[string]netip.AddrPort{}
 	m.CountPorts = true
 	for i, name := range []string{"web", "cart", "gateway", "db"} {
@@ -40,7 +33,7 @@ func shop(more ...api.Event) *recompute.Map {
 		m.AddFlow(api.Flow{Time: at, Src: ends["gateway"], Dst: ends["db"], Failed: down})
 		m.AddFlow(api.Flow{Time: at, Src: ends["cart"], Dst: ends["db"], Failed: down})
 	}
-	return m
+	return Judge(m, m.Result(), window(22), "")
 }
 
 func TestOutagesAreThoseOfTheFlows(t *testing.T) {
@@ -83,31 +76,5 @@ func TestOnlyWhatFlowsDecideIsADifference(t *testing.T) {
 	}
 	if diff := judged(api.Event{Kind: api.Unready, Time: window(5), Service: "db"}).Diff(nil); diff.Skipped != 2 || diff.Err() != nil {
 		t.Errorf("with readiness: %+v", diff)
-	}
-}
-
-// A barred is a cluster in which db has a bar for slowness.
-type barred struct{ outages []api.Outage }
-
-func (barred) Hops(_ context.Context, q client.Query) (a api.HopsAnswer, _ error) {
-	a.From, a.To = q.From, q.To
-	return a, nil
-}
-
-func (barred) Settings(context.Context) (api.SettingsAnswer, error) {
-	return api.SettingsAnswer{Settings: []api.Setting{{Name: "slow-after:db"}}}, nil
-}
-
-func (b barred) Outages(context.Context, client.Query) (a api.OutagesAnswer, _ error) {
-	a.Outages, a.FinalBefore = b.outages, window(22)
-	return a, nil
-}
-
-func TestABarForSlownessSkipsOnlySlowOutages(t *testing.T) {
-	got, m := judged().Outages, shop()
-	got[0].Victims = got[0].Victims[1:]
-	got = append(got, api.Outage{ID: "slow", Service: "db", Kind: api.OutageSlow, State: api.OutageFinal, Since: window(1), Until: window(2)})
-	if c, err := Compare(t.Context(), barred{got}, m, m.Result(), ""); err != nil || c.Compared != 2 || c.Skipped != 1 || len(c.Differences) != 1 {
-		t.Errorf("%+v: %v", c, err)
 	}
 }

@@ -12,8 +12,8 @@ import { isOpen, rowLimit, rowsWanted, table } from "./table.js";
 /** @import {Column} from "./table.js" */
 /** @typedef {"caller" | "callee"} Side The end that the rows name. */
 /** @typedef {api.Coverage & api.Failures} Answer */
-/** @typedef {Pick<api.Dependent, "trouble" | "recent_flows" | "recent_failed" | "recent_requests" | "recent_errors" | "recent_slow" | "behind"> & {regions?: api.RegionFlows[]}} Trouble */
-/** @typedef {{caller: string, callee: string, via?: string[], confirmed?: boolean, flows: number, failed: number, requests?: number, errors?: number, slow?: number, unrelayed_by?: string}} Call Without via, it is a pair by any path. */
+/** @typedef {Pick<api.Dependent, "trouble" | "recent_flows" | "recent_failed" | "recent_requests" | "recent_errors" | "behind"> & {regions?: api.RegionFlows[]}} Trouble */
+/** @typedef {{caller: string, callee: string, via?: string[], confirmed?: boolean, flows: number, failed: number, requests?: number, errors?: number, unrelayed_by?: string}} Call Without via, it is a pair by any path. */
 
 /** Fewer than this say nothing of the rest, as in the API. */
 const fewFailures = 5;
@@ -23,7 +23,7 @@ const keyOf = (row) => JSON.stringify([row.caller, row.callee, row.via, row.outa
 
 /** Returns a row with the counts that its verdict is about in place of its flows. @param {api.Failing} f @returns {api.Failing} */
 export const asJudged = (f) =>
-  (f.by_requests ? { ...f, flows: f.requests ?? 0, failed: f.errors ?? f.slow ?? 0, recent_flows: f.recent_requests ?? 0, recent_failed: f.recent_errors ?? f.recent_slow ?? 0 } : f);
+  (f.by_requests ? { ...f, flows: f.requests ?? 0, failed: f.errors ?? 0, recent_flows: f.recent_requests ?? 0, recent_failed: f.recent_errors ?? 0 } : f);
 
 /** @param {Pick<api.Failures, "failing">} answer */
 export const failingNow = (answer) => answer.failing.filter((f) => f.confirmed && f.ongoing).map(asJudged);
@@ -84,11 +84,11 @@ const leadsOn = (relay, stops) => relay.onward?.some((path) => JSON.stringify(pa
 const isBy = (row, via) => JSON.stringify(row.via ?? []) === JSON.stringify(via);
 
 /** Says what is wrong with a call now, as a blast radius does. @param {Call} call @param {api.Failures} answer @returns {Trouble} */
-export function troubleOf({ caller, callee, via, confirmed = true, failed, errors = 0, slow: slowed = 0, unrelayed_by: unrelayed }, answer) {
+export function troubleOf({ caller, callee, via, confirmed = true, failed, errors = 0, unrelayed_by: unrelayed }, answer) {
   const rows = confirmed ? failingNow(answer) : [];
-  const own = failed + errors + slowed > 0 && rows.find((f) => f.caller === caller && f.callee === callee && (!via || !f.outage || isBy(f, via)));
+  const own = failed + errors > 0 && rows.find((f) => f.caller === caller && f.callee === callee && (!via || !f.outage || isBy(f, via)));
   if (own && via && !own.outage) return { trouble: "failing" }; // The row's share is that of all the pair's paths.
-  if (own && own.by_requests) return { trouble: "failing", recent_requests: own.recent_flows, recent_errors: own.recent_errors, recent_slow: own.recent_slow };
+  if (own && own.by_requests) return { trouble: "failing", recent_requests: own.recent_flows, recent_errors: own.recent_failed };
   if (own) return { trouble: "failing", recent_flows: own.recent_flows, recent_failed: own.recent_failed, regions: own.regions };
   const carried = (/** @type {api.Failing} */ f) => f.behind?.includes(caller) || (via && (f.total_behind ?? 0) > (f.behind?.length ?? 0));
   const relay = rows.find((f) => f.relay && !f.spared && carried(f) && (via
@@ -102,15 +102,13 @@ export function troubleOf({ caller, callee, via, confirmed = true, failed, error
 const tally = (failed, flows, byRequests) => `${count(failed)} of ${several(flows, byRequests ? "request" : "flow")}`;
 
 /** Says how much of a row failed over the whole range, if any did. @param {{flows: number, failed: number} & api.Logged} row */
-export function failedShare({ flows, failed, requests = 0, errors = 0, slow: slowed = 0 }) {
-  if (failed + errors === 0 && slowed > 0) return h("span.via", { title: `${tally(slowed, requests, true)} in the range` }, `${slowed < fewFailures ? count(slowed) : percent(slowed, requests)} slow`);
+export function failedShare({ flows, failed, requests = 0, errors = 0 }) {
   if (failed === 0 && errors > 0) return h("span.via", { title: `${tally(errors, requests, true)} in the range` }, errors < fewFailures ? several(errors, "error") : `${percent(errors, requests)} errors`);
   return failed > 0 && h("span.via", { title: `${tally(failed, flows)} in the range` }, `${failed < fewFailures ? `${failed} of ${count(flows)}` : percent(failed, flows)} failed`);
 }
 
 /** @param {Trouble} row @param {boolean} [viaShown] The row names its middleboxes already. */
-export function troubleNote({ trouble, recent_failed: failed = 0, recent_flows: flows = 0, recent_errors: errors = 0, recent_slow: slowed = 0, recent_requests: requests = 0, behind, regions }, viaShown) {
-  if (trouble === "failing" && slowed > 0) return h("span.via.failure", { title: `${tally(slowed, requests, true)} in the last 30 s for which there is data` }, `${percent(slowed, requests)} slow`);
+export function troubleNote({ trouble, recent_failed: failed = 0, recent_flows: flows = 0, recent_errors: errors = 0, recent_requests: requests = 0, behind, regions }, viaShown) {
   if (trouble === "failing" && errors > 0) return h("span.via.failure", { title: `${tally(errors, requests, true)} in the last 30 s for which there is data` }, `${percent(errors, requests)} errors`);
   if (trouble === "failing" && flows === 0) return h("span.via.failure", {}, "failing");
   if (trouble === "failing") return h("span.via.failure", { title: `${tally(failed, flows)} in the last 30 s for which there is data` }, `${percent(failed, flows)} failing`, regions && ` in ${between(regions[0])}`);
@@ -129,7 +127,7 @@ export const since = (row, zone = "") => `${clock(row.since)}${zone}${row.or_ear
  * @param {api.Failing} row @param {{caller?: string, callee?: string}} ends What the row's answer is about.
  */
 export function isTotal(row, ends) {
-  if (route.to !== null || !row.confirmed || !row.ongoing || row.kind === "slow" || row.recent_failed === row.recent_flows) return false;
+  if (route.to !== null || !row.confirmed || !row.ongoing || row.recent_failed === row.recent_flows) return false;
   // This is the window under way and, until the probes have had time to report that, the one before.
   const newest = ask("edges", { ...ends, since: "2s", limit: 50 }, { aside: "newest failures" });
   const calls = row.relay ? newest?.relays : newest?.edges.filter((e) => isBy(row, e.via));
@@ -153,8 +151,7 @@ function targetLinks(targets) {
 
 /** Says what a row's verdict rests on. @param {api.Failing} f */
 const evidenceNotes = (f) => [
-  f.kind === "slow" ? h("span.via", { title: "Requests that took far longer than is usual on their path." }, "slow")
-    : f.by_requests && h("span.via", { title: "Requests with a status of 500 or more, or no reply, by an access log or a trace." }, "errors"),
+  f.by_requests && h("span.via", { title: "Requests with a status of 500 or more, or no reply, by an access log or a trace." }, "errors"),
   !f.confirmed && h("span.via.doubt", {}, wordFor(f.last_known ? "last_known" : f.likely ?? "unconfirmed")),
   f.parked && h("span.via.doubt", {}, "has parked flows"),
   f.expected && h("span.via", {}, `expected: ${f.expected}`),
@@ -218,7 +215,7 @@ export function failingTables(side, answer, match) {
   return [
     table({
       ...shared(side, answer, [recentShare(answer), sinceColumn]), id: `failing-${side}s`, alarming: true, first: 4,
-      title: side === "caller" ? `Failing ${past ? `at ${past}` : "now"}` : `Failing to reach${past ? ` at ${past}` : ""}`, note: answer.connections_only ? "refused, or no answer" : failingNow(answer).some((f) => f.kind === "slow") ? "failed, or slow" : "refused, no answer, or an error",
+      title: side === "caller" ? `Failing ${past ? `at ${past}` : "now"}` : `Failing to reach${past ? ` at ${past}` : ""}`, note: answer.connections_only ? "refused, or no answer" : "refused, no answer, or an error",
       rows: failingNow(answer), total: answer.total_ongoing, weight: (f) => f.recent_failed,
     }),
     behind(hitCalls(answer), { id: "hit-callers", title: "Hit", note: "their calls go through a middlebox whose relays fail", alarming: true, first: 4 }),

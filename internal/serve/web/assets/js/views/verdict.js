@@ -66,11 +66,11 @@ function failures(answer) {
   const flows = (/** @type {api.Failing} */ f) => (f.relay || f.front ? ["the calls from ", serviceLink(f.caller), " to ", serviceLink(f.callee)] : "its calls");
   return [
     failingNow(answer).map((f) => line(h("strong.caveat", {}, f.relay && f.caller !== route.caller ? `${f.spared ? "may be " : ""}hit` : "failing"), [
-      `As of ${clock(f.last_failed ?? answer.to)} UTC, ${percent(f.recent_failed, f.recent_flows)} of `, flows(f), ` ${f.kind === "slow" ? "were slow" : f.by_requests ? "had an error or no reply" : "were refused or had no answer"}. That began at ${since(f, " UTC")}.`,
+      `As of ${clock(f.last_failed ?? answer.to)} UTC, ${percent(f.recent_failed, f.recent_flows)} of `, flows(f), ` ${f.by_requests ? "had an error or no reply" : "were refused or had no answer"}. That began at ${since(f, " UTC")}.`,
       isTotal(f, { caller: route.caller, callee: route.callee }) && " All of the newest have failed.",
     ])),
     earlier.map((f) => line(h("strong.note", {}, f.inconclusive ? "too few to judge" : "failed earlier"), [
-      `${count(f.failed)} of `, flows(f), ` ${f.kind === "slow" ? "were slow" : "failed"} from ${since(f)} until ${clock(f.ended ?? f.last_failed ?? answer.to)} UTC.`,
+      `${count(f.failed)} of `, flows(f), ` failed from ${since(f)} until ${clock(f.ended ?? f.last_failed ?? answer.to)} UTC.`,
       f.inconclusive && (f.unrecovered ? " No call has got through since to show that it is over." : " So few may be chance."),
     ])),
   ];
