@@ -43,7 +43,6 @@ type SeriesAnswer struct {
 	Series []Series `json:"series"`
 	// Relays is given if one middlebox and one callee were asked about. Its flows are in no point.
 	Relays *Series `json:"relays,omitempty"`
-	Deploys
 }
 
 // A Point is a stretch of time, with the flows of all matching edges in it.
@@ -234,7 +233,6 @@ type ChangesAnswer struct {
 	// Failures are as in /v1/edges for the range. Failed flows never make a rise, so a
 	// caller's retries are listed here alone.
 	Failures
-	Deploys
 	Suggestions []string `json:"suggestions,omitempty"`
 }
 

@@ -1,5 +1,7 @@
 # The deploy or place that an outage shares
 
+Deploys on outages are [set aside](set-aside.md). Places stay, and a version that holds the failures and runs only in one place founds no group, however old it is.
+
 ## The problem
 
 In a trial, a canary that failed every request was named nowhere, and one lost zone gave twenty pages. Leases had versions, nodes and

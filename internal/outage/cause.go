@@ -1,7 +1,6 @@
 package outage
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 
@@ -47,8 +46,6 @@ type Workload struct {
 type Roster interface {
 	// Workloads returns a new list of those that it had in [from, to), in the region that is judged or else in all others.
 	Workloads(from, to hop.Time, elsewhere bool) []Workload
-	// LastDeploy returns the region's latest version that came before a time, and when it did, or "".
-	LastDeploy(before hop.Time) (version string, since hop.Time)
 	// HasMany reports whether the fleet has more than one place of a level.
 	HasMany(Level) bool
 	// Well returns CountWell of the region's services in a window, by the calls of a kind.
@@ -56,13 +53,12 @@ type Roster interface {
 }
 
 // A Cause has what an outage's bad calls have in common. Good calls are not counted by workload,
-// so it says where the bad ones went, and gives no rate for a place or a version.
+// so it says where the bad ones went, and gives no rate for a place.
 type Cause struct {
 	// Places hold all of them beyond the usual share, narrowest first.
 	Places []Place `cbor:",omitempty"`
 	// LastBad is the latest window with a bad call that is no stray, if it has a place and goes on.
 	LastBad hop.Window `cbor:",omitempty"`
-	Deploy  *Deploy    `cbor:",omitempty"`
 }
 
 // A Place is a node, a zone or a region.
@@ -75,8 +71,8 @@ type Place struct {
 	Unproven bool `cbor:",omitempty"`
 	// Mostly means that the other calls have since turned out worse than usual, though too little to page. It then counts only for a group.
 	Mostly bool `cbor:",omitempty"`
-	// Deployed means that a new version runs only here, and would explain the outage as well.
-	Deployed bool `cbor:",omitempty"`
+	// OneVersion means that the bad calls are those of one of several versions, which runs only here, and so would explain the outage as well.
+	OneVersion bool `cbor:",omitempty"`
 	// Well is how many services were well in a zone or a region as the outage showed, up to maxWell.
 	Well int `cbor:",omitempty"`
 }
@@ -103,39 +99,4 @@ func CountWell(services iter.Seq2[Count, func() []Workload], l Level, name strin
 		}
 	}
 	return well
-}
-
-// deployWindow is how long before an outage a deploy is shown with it.
-const deployWindow = explainsAfter
-
-// A Deploy is a new version that a service got shortly before an outage. That alone does not make it the cause.
-type Deploy struct {
-	Version string
-	Since   hop.Time
-	// Confined means that the bad calls beyond the usual share all went to it, while another version ran too.
-	Confined bool `cbor:",omitempty"`
-	// Versions are in order. They leave out the bad calls whose workload is not known.
-	Versions []VersionCount
-}
-
-// A VersionCount has the bad calls to one version, and the most workloads that it had in a window with any bad call.
-type VersionCount struct {
-	_         struct{} `cbor:",toarray"`
-	Version   string
-	Bad       int64
-	Workloads int
-}
-
-// AddVersions returns the sum of two lists. Workloads are the greater of the two. It writes to neither.
-func AddVersions(list, more []VersionCount) []VersionCount {
-	list = slices.Clone(list)
-	for _, v := range more {
-		i, found := slices.BinarySearchFunc(list, v, func(a, b VersionCount) int { return cmp.Compare(a.Version, b.Version) })
-		if found {
-			list[i].Bad, list[i].Workloads = list[i].Bad+v.Bad, max(list[i].Workloads, v.Workloads)
-		} else if len(list) < maxLabels {
-			list = slices.Insert(list, i, v)
-		}
-	}
-	return list
 }

@@ -102,19 +102,6 @@ func checkCauses(f *outagetest.Fleet, all []outage.Ranked, wrong func(string, ..
 			continue
 		}
 		d := f.Deployments[slices.IndexFunc(f.Deployments, func(d *outagetest.Deployment) bool { return d.Service == o.Service && d.Region == o.Region })]
-		byVersion := d.Broken == outage.NewSite("", "", "", "v2") && 10*o.Bad > o.Calls
-		if (o.Deploy != nil) != d.DeployedBefore(o.Since) || o.Deploy != nil && o.Deploy.Confined != byVersion {
-			wrong("wrong deploy: %s has %+v", o.Service, o.Deploy)
-		}
-		for i := 0; o.Deploy != nil && o.Until != 0 && i < len(o.Deploy.Versions); i++ {
-			v, want := o.Deploy.Versions[i], int64(0)
-			for w := o.Since; w < o.Until; w++ {
-				want += d.Failed[w-outagetest.First][v.Version]
-			}
-			if v.Bad != want {
-				wrong("wrong count: %s has %d failures on %s, and not %d", o.Service, v.Bad, v.Version, want)
-			}
-		}
 		for l, label := range d.Broken[:outage.Region+1] {
 			if label != "" && o.Shared.Site[l] != label {
 				wrong("missed place: %s has %+v, and not %s", o.Service, o.Shared, label)

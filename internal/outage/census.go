@@ -103,6 +103,19 @@ func (s *census) place(p Place, holds Site, theirs Count) Place {
 	return p
 }
 
+// runsOnlyIn reports whether a version has all its workloads in a place, while the service has another version too.
+func (s *census) runsOnlyIn(p Place, v string) bool {
+	if v == "" {
+		return false
+	}
+	all := s.own
+	if p.Level == Region {
+		all = slices.Concat(all, s.others())
+	}
+	return slices.ContainsFunc(all, func(w Workload) bool { return w.Site[version] != v }) &&
+		!slices.ContainsFunc(all, func(w Workload) bool { return w.Site[version] == v && w.Site[p.Level] != p.Name })
+}
+
 // beyondChance reports whether some workloads have more of the bad calls than an even share.
 func beyondChance(theirs Count, even float64) bool {
 	return theirs.share() > even && favours(theirs, theirs.share(), even) >= spared

@@ -36,7 +36,7 @@ type member struct {
 // weight says how much a member speaks for its place.
 func (m member) weight() int {
 	switch {
-	case m.Deployed || m.Unproven:
+	case m.OneVersion || m.Unproven:
 		return 0
 	case m.Spared:
 		return 2

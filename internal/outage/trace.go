@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// maxLabels bounds the versions of an outage, and its tally of each level. A label that has most of the bad calls is never dropped.
+	// maxLabels bounds an outage's tally of each level. A label that has most of the bad calls is never dropped.
 	maxLabels = 16
 	// maxKeptHits bounds the hits that a service keeps for an outage that has yet to be found.
 	maxKeptHits = 1024
@@ -62,15 +62,7 @@ type tracing struct {
 	First, Through, LastBad hop.Window
 	Levels                  [levels]suspicion
 	// Last is what the service's workloads had in common when it last had any.
-	Last   Site
-	Deploy *Deploy
-	// Unsure has the counts by version of the latest windows, which may turn out to lie outside the outage.
-	Unsure []versionsAt
-}
-
-type versionsAt struct {
-	At       hop.Window
-	Versions []VersionCount
+	Last Site
 }
 
 // A suspicion has the evidence that an outage is confined to one label of a level. Invariant: a label is named at most once, and
@@ -178,12 +170,6 @@ func (t Trace) follow(l *detector, o *open, kept []struck, w *Window, roster Ros
 	c, now := old, kept[len(kept)-1].At
 	c.Kind, c.ID, c.Since, c.Found, c.First, c.Through = o.Kind, o.ID, o.Since, o.Found, min(old.First, o.Since), now
 	c.LastBad = o.lastBad()
-	if c.Deploy == nil || o.Since != old.Since && len(c.Deploy.Versions) == 0 { // A late lease may yet bring one, and the start may move.
-		c.Deploy = nil
-		if v, since := roster.LastDeploy(o.Since.End()); v != "" && since >= (o.Since-deployWindow).Start() {
-			c.Deploy = &Deploy{Version: v, Since: since}
-		}
-	}
 	var latest *census
 	usual := l.usualBeside(o, kept[len(kept)-1])
 	for _, s := range kept {
@@ -195,10 +181,8 @@ func (t Trace) follow(l *detector, o *open, kept []struck, w *Window, roster Ros
 		}
 	}
 	if latest != nil {
-		// A deploy may have moved the calls, and the window before the outage's first may have its first few.
-		latest.strays = slices.DeleteFunc(slices.Clone(t.Strays[kept[0].Kind]), func(s stray) bool {
-			return c.Deploy != nil && s.At <= c.Deploy.Since.Window() || s.At >= c.Since-1
-		})
+		// The window before the outage's first may have its first few.
+		latest.strays = slices.DeleteFunc(slices.Clone(t.Strays[kept[0].Kind]), func(s stray) bool { return s.At >= c.Since-1 })
 		c.name(l.Total.minus(o.Before), usual, latest, roster)
 	}
 	for _, level := range [...]Level{Zone, Region} {
@@ -249,7 +233,6 @@ func (o *open) lastBad() hop.Window {
 // count adds one window.
 func (c *tracing) count(calls struck, s *census, usual float64) {
 	bad := s.badAt(calls)
-	own := maps.Clone(bad[version])
 	c.weighRest(calls.Count, &bad, usual)
 	for l := range c.Levels {
 		if u := &c.Levels[l]; u.proven() {
@@ -264,31 +247,6 @@ func (c *tracing) count(calls struck, s *census, usual float64) {
 			}
 		}
 	}
-	if c.Deploy == nil {
-		return
-	}
-	now, workloads := versionsAt{At: calls.At}, map[string]int{}
-	for _, w := range s.own {
-		workloads[w.Site[version]]++
-	}
-	for _, v := range slices.Sorted(maps.Keys(workloads)) {
-		if v != "" {
-			now.Versions = append(now.Versions, VersionCount{Version: v, Bad: own[v], Workloads: workloads[v]})
-		}
-	}
-	if c.Unsure = with(c.Unsure, now); len(c.Unsure) > maxCells {
-		d := *c.Deploy
-		d.Versions = AddVersions(d.Versions, c.Unsure[0].since(c.Since))
-		c.Deploy, c.Unsure = &d, c.Unsure[1:]
-	}
-}
-
-// since returns the counts, unless their window is before another.
-func (v versionsAt) since(w hop.Window) []VersionCount {
-	if v.At < w {
-		return nil
-	}
-	return v.Versions
 }
 
 func head[T any](list []T, n int) []T { return list[:min(n, len(list))] }
@@ -351,9 +309,7 @@ func (c *tracing) name(all Count, usual float64, s *census, roster Roster) {
 			continue
 		}
 		place := s.place(Place{Level: l, Name: mayHold[l], Unproven: holds[l] == ""}, holds, Count{all.Bad, u.Bad[mayHold[l]]})
-		place.Deployed = c.Deploy != nil && holds[version] == c.Deploy.Version && !slices.ContainsFunc(slices.Concat(s.own, s.others()), func(w Workload) bool {
-			return w.Site[version] == c.Deploy.Version && w.Site[l] != place.Name && (l == Region || w.Site[Region] == s.common[Region])
-		})
+		place.OneVersion = s.runsOnlyIn(place, holds[version])
 		if place.Spared || l != version && roster.HasMany(l) {
 			u.Named = &place
 		}
@@ -387,16 +343,6 @@ func (c *tracing) cause(until hop.Window) (cause Cause) {
 	}
 	if until == 0 && cause.Places != nil {
 		cause.LastBad = c.LastBad
-	}
-	if c.Deploy != nil {
-		d, u := *c.Deploy, &c.Levels[version]
-		d.Confined = u.proven() && !u.Named.Mostly && u.Named.Name == d.Version
-		for _, u := range c.Unsure {
-			if until == 0 || u.At < until {
-				d.Versions = AddVersions(d.Versions, u.since(c.Since))
-			}
-		}
-		cause.Deploy = &d
 	}
 	return cause
 }

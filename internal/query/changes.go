@@ -122,7 +122,7 @@ func (e *Engine) changesAnswer(base, r *graph, sure, doubtful differences, end *
 			New: list(doubtful.added), Vanished: list(doubtful.vanished), Changed: list(doubtful.changed),
 			TotalLikelyReal: likelyReal, TotalLikelyGhosts: likelyGhosts,
 		},
-		Failures: r.listFailures("", c.Limit), Deploys: e.deploys(&r.plan, &c.Filter), Suggestions: e.suggestions(&r.reading),
+		Failures: r.listFailures("", c.Limit), Suggestions: e.suggestions(&r.reading),
 	}
 	if a.Stale = a.Stale || earlier.Stale; a.Stale {
 		d := &a.Doubtful

@@ -35,7 +35,7 @@ func (e *Engine) Series(f Filter, points int, done func(*api.SeriesAnswer, *api.
 	}
 	e.readPairSeries(p, f.Limit, points, func(r *reading, a *api.SeriesAnswer, pairs []shard.Edge) {
 		e.addRequestSeries(r, a, pairs, f.Limit, points, func() {
-			a.Coverage, a.Deploys = e.coverage(r), e.deploys(&r.plan, &f)
+			a.Coverage = e.coverage(r)
 			if a.Warnings = r.appendUncounted(a.Warnings, r.uncounted(nil), a.Total == 0); a.Total == 0 && len(r.relays()) == 0 {
 				a.Warnings = r.appendPending(a.Warnings)
 			}

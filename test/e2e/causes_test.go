@@ -21,7 +21,7 @@ func (in *incident) workload(name, service, zone, version string) api.Event {
 	return api.Event{Kind: api.Acquire, Time: in.at(4000), Address: in.addresses[name], Workload: name, Service: service, Node: name, Zone: zone, Version: version}
 }
 
-func TestOutagesNameTheirDeployOrZone(t *testing.T) {
+func TestOutagesNameTheirZone(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
 	in := &incident{cluster: startCluster(t), end: hoursAgo(0).Add(-10 * time.Second), addresses: map[string]netip.Addr{}}
@@ -55,15 +55,9 @@ func TestOutagesNameTheirDeployOrZone(t *testing.T) {
 		})
 	}
 
-	in.want(in.page(900, "outages"), `^ checkout @400 @300 critical 100 200 flows final root; only on v2, deployed at @430 \(failed: 100 on v2, 0 on v1\); called by web$`,
+	in.want(in.page(900, "outages"), `^ checkout @400 @300 critical 100 200 flows final root; called by web$`,
 		`^ lone @700 @600 .* root; in zone b, with 3 other services; `)
 	in.want(in.page(300, "failing"), `^ONE CAUSE: 4 services began to fail together in zone b`)
-	in.want(in.page(600, "changes", "checkout"), `^ checkout @430 v2 v1$`, `-No changes`)
-	in.want(in.page(600, "changes"), `^ checkout @430 v2 v1$`)
-	in.want(in.page(600, "changes", "cart"), `-Deploys`)
-	if series := ok[api.SeriesAnswer](in.cluster, "/v1/series?callee=checkout&"+during(in.at(900), in.end), nil); series.TotalDeploys != 1 {
-		t.Errorf("the timeline has %+v", series.Deploys)
-	}
 	_, scrape := in.call("/metrics/failing", nil)
 	in.want(string(scrape), `root="true",service="\(zone b\)"`, `cause="These fail there: cart, lone, mail, search."`, `root="false",service="lone"`)
 	if n := strings.Count(string(scrape), `root="true"`); n != 1 {
@@ -130,10 +124,6 @@ func TestALostMachineOfOneRegionPagesOnceAndACanaryByItself(t *testing.T) {
 		}
 		const lost = " failing pages=true(node westb in region west) The failures are in node westb."
 		wantRows(t, r.name+"'s outages", slices.Sorted(slices.Values(rows)), "mail"+lost, "node:westb"+lost,
-			"pay failing pages=true The failures are on the new version v2.", "search"+lost)
-		changes := whole(r, "/v1/changes?callee=pay&"+during(s.at(150), s.at(300)), func(a *api.ChangesAnswer) (api.Coverage, bool) { return a.Coverage, true })
-		if want := []api.Deploy{{Service: "pay", Version: "v2", Previous: "v1", Since: s.at(190).UTC(), Region: "east"}}; !slices.Equal(changes.Latest, want) {
-			t.Errorf("%s has the deploys %v", r.name, changes.Deploys)
-		}
+			"pay failing pages=true ", "search"+lost)
 	}
 }

@@ -62,8 +62,6 @@ type cutting struct {
 	Horizon       hop.Time
 	Packed, Limit int
 	Left          Leftovers
-	// Stints are those of its turns so far. Only all together show whether a version was gone while another began.
-	Stints stints `cbor:",omitempty"`
 }
 
 // BeginCut prepares ArchiveSome in steps. No other cut may be under way.
@@ -89,9 +87,6 @@ func (t *Table) Cut(oldest Position, listed Resync) (_ Leftovers, done bool) {
 	if c.plainBytes = c.Limit / 32; c.Packed > 0 {
 		c.plainBytes = -1
 	}
-	if !t.BeforeScopes {
-		c.stints = stints{}
-	}
 	list, i := slices.Clone(t.store.list), t.store.indexOf(c.Next)
 	for work := 0; i < len(list) && work < t.PartitionEvents*rewriteWork && !c.Left.OverLimit; i++ {
 		had := c.Packed
@@ -105,7 +100,6 @@ func (t *Table) Cut(oldest Position, listed Resync) (_ Leftovers, done bool) {
 			list[i].cutAt = t.moves + 1
 		}
 	}
-	c.Stints = c.Stints.beside(c.stints)
 	if c.squeeze(); c.Packed > t.cutting.Packed {
 		info := segmentInfo{cutRange{t.cuts + 1, t.cuts + 1}, next.horizon, c.packed, c.squeezed}
 		if last := len(t.segments) - 1; t.cutting.Packed > 0 {
@@ -118,7 +112,6 @@ func (t *Table) Cut(oldest Position, listed Resync) (_ Leftovers, done bool) {
 	}
 	if done = i == len(list) || c.Left.OverLimit; done {
 		next.cuts, next.cutting = next.cuts+uint64(bit(c.Packed > 0)), cutting{}
-		next.stints = next.stints.with(c.Stints, next.expired)
 		next.forget(next.expired.Add(-forgetGrace), t.Replaying)
 	} else {
 		next.cutting = c.cutting
@@ -169,8 +162,6 @@ type cut struct {
 	store *store
 	names *dictionary
 	roles archivedRoles
-	// stints is nil for an entry of an earlier release.
-	stints stints
 	// horizon is that of the address that is being judged, and until the hour after the cut's own.
 	horizon hop.Time
 	until   hour
@@ -249,7 +240,6 @@ func (c *cut) judge(newest ref) {
 	}
 	slices.SortFunc(c.old, record.compare)
 	slices.SortFunc(c.young, record.compare)
-	c.stints.note(c.old, c.names, c.horizon)
 	tenures := appendTenures(make([]tenure, 0, usualEvents), c.old)
 	ending, overlaps := newEnding(c.old, c.horizon), newOverlaps(c.old, tenures)
 	events, revisions := revisionsOf(c.old)

@@ -45,7 +45,6 @@ type snapshotHeader struct {
 	Widths                      widths
 	Copied                      copied `cbor:",omitzero"`
 	Readiness                   []statement
-	Stints                      stints `cbor:",omitempty"`
 	Routes                      []routeRecord
 	RouteClaims                 []routeClaim      `cbor:",omitempty"`
 	Partitions                  []partitionInfo   `cbor:",omitempty"`
@@ -80,7 +79,7 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 		Epoch: names.epoch, EpochSince: names.since, Unsurveyed: t.unsurveyed, Reclaimed: t.reclaimed, Middleboxes: maps.Clone(t.middleboxes),
 		Sources: t.sources.list, LastSource: t.sources.last, ArchivedSources: maps.Clone(t.sources.archived),
 		Networks: t.networks.list[1:], ArchivedNetworks: maps.Clone(t.networks.archived),
-		Widths: t.widths, Copied: t.copied, Routes: t.routes.records, RouteClaims: t.routes.claims, Readiness: t.readiness.all, Stints: t.stints,
+		Widths: t.widths, Copied: t.copied, Routes: t.routes.records, RouteClaims: t.routes.claims, Readiness: t.readiness.all,
 		Horizon: t.horizon, Expired: t.expired, Forgotten: t.forgotten, FirstHorizon: t.firstHorizon, Cuts: t.cuts, Events: uint32(t.store.events),
 		Cutting: t.cutting, Lags: t.doubts.Sources(), DoubtedBefore: t.doubtedBefore, ArchivedRoles: t.archivedRoles, UnsureFrom: t.unsureFrom, RebuiltRoles: t.rebuilt.clone(),
 	}
@@ -161,7 +160,7 @@ func (h *snapshotHeader) contents(in *bufio.Reader) (contents, error) {
 		conflicts: map[address.Address][]conflictSpan{},
 		horizon:   h.Horizon, expired: h.Expired, forgotten: h.Forgotten, firstHorizon: h.FirstHorizon,
 		cuts: h.Cuts, cutting: h.Cutting, unsurveyed: h.Unsurveyed, reclaimed: h.Reclaimed, scopes: map[string]*scope{}, doubtedBefore: h.DoubtedBefore, archivedRoles: h.ArchivedRoles,
-		rebuilt: h.RebuiltRoles, stints: h.Stints,
+		rebuilt: h.RebuiltRoles,
 	}
 	if h.Version > snapshotVersion {
 		return c, fmt.Errorf("it has format version %d, and this release reads up to version %d", h.Version, snapshotVersion)

@@ -37,7 +37,6 @@ type censusIndex struct {
 	// Each service has a chain of its events' addresses, newest first.
 	heads        hop.PerService[ref]
 	links        []censusLink
-	versions     map[hop.ServiceID]*variety
 	nodes, zones variety
 	// resolved keeps answers until the service's addresses have another event.
 	resolved map[hop.ServiceID]resolvedService
@@ -81,7 +80,7 @@ func (t *Table) updateCensus() {
 	t.mu.RLock()
 	if c.cuts != t.cuts || c.restores != t.restores || c.resolved == nil {
 		*c = censusIndex{
-			cuts: t.cuts, restores: t.restores, indexed: map[weak.Pointer[store]]int{}, versions: map[hop.ServiceID]*variety{},
+			cuts: t.cuts, restores: t.restores, indexed: map[weak.Pointer[store]]int{},
 			resolved: map[hop.ServiceID]resolvedService{}, reused: map[address.Address]resolvedIP{},
 		}
 	}
@@ -126,11 +125,6 @@ func (c *censusIndex) add(s *store, i ref) {
 	l := unpackLabels(new(s.record(i)).labels())
 	c.nodes.add(l.node)
 	c.zones.add(l.zone)
-	if v := c.versions[e.party.Service()]; v != nil {
-		v.add(l.version)
-	} else if l.version != "" {
-		c.versions[e.party.Service()] = &variety{first: l.version}
-	}
 }
 
 // A variety has the first of some labels, and whether any other differs.

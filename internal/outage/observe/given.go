@@ -19,7 +19,6 @@ type Leases interface {
 	Horizon() hop.Time
 	Service(name string) (hop.ServiceID, bool)
 	Workloads(s hop.ServiceID, from hop.Time) []lease.Workload
-	Deploys(s hop.ServiceID) []lease.Deploy
 	Spread() (nodes, zones bool)
 }
 

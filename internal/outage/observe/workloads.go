@@ -126,17 +126,6 @@ func (r roster) Workloads(from, to hop.Time, elsewhere bool) (all []outage.Workl
 	return all
 }
 
-func (r roster) LastDeploy(before hop.Time) (version string, since hop.Time) {
-	if id, known := r.id(r.name.Region); known {
-		for _, d := range r.directory.table.Deploys(id) {
-			if d.Since < before {
-				version, since = d.Version, d.Since
-			}
-		}
-	}
-	return version, since
-}
-
 func (r roster) HasMany(level outage.Level) bool {
 	nodes, zones := r.directory.table.Spread()
 	return [...]bool{outage.Node: nodes, outage.Zone: zones, outage.Region: len(r.directory.regions.Peers) > 0}[level]

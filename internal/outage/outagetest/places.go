@@ -28,10 +28,7 @@ type Deployment struct {
 	Service, Region string
 	// Broken has the labels of the workloads that a fault broke, if it chose them by any.
 	Broken outage.Site
-	// Failed has each window's failed calls by version.
-	Failed []map[string]int64
 
-	deployed         string
 	fleet            *Fleet
 	pods             []*pod
 	rate, background float64
@@ -39,7 +36,6 @@ type Deployment struct {
 	bot float64
 	// From mild on, unless it is 0, a further mildShare of all calls fail, or 6%.
 	mild, mildShare float64
-	deployedAt      float64
 	calls           [][]podCalls
 }
 
@@ -277,7 +273,6 @@ func (d *Deployment) add(zone, version string, held span) {
 
 // deploy adds workloads of a new version, whose leases may be late. They may replace the old ones, and then take their addresses.
 func (d *Deployment) deploy(at float64, pods int, replace bool) {
-	d.deployed, d.deployedAt = "v2", at
 	for n := range pods {
 		d.add(d.pods[n%len(d.pods)].Site[outage.Zone], "v2", span{at + float64(n), Never})
 		p := d.pods[len(d.pods)-1]
@@ -308,15 +303,10 @@ func (d *Deployment) fails(p *pod, t float64) bool {
 	return p.broken.has(t) || d.fleet.chance(d.background) || d.mild != 0 && t >= d.mild && d.fleet.chance(cmp.Or(d.mildShare, 0.06))
 }
 
-// DeployedBefore reports whether it got its new version by the end of a window.
-func (d *Deployment) DeployedBefore(w hop.Window) bool {
-	return d.deployed != "" && timeAt(d.deployedAt) < w.End()
-}
-
 func (d *Deployment) play() {
 	f := d.fleet
 	for w := range f.Windows {
-		calls, failed := make([]podCalls, len(d.pods)), map[string]int64{}
+		calls := make([]podCalls, len(d.pods))
 		for t := float64(w * windowSeconds); ; {
 			if t += f.random.ExpFloat64() / d.rate; t >= float64((w+1)*windowSeconds) {
 				break
@@ -332,10 +322,9 @@ func (d *Deployment) play() {
 			}
 			if calls[i].pod, calls[i].Calls = p, calls[i].Calls+1; ofBot || d.fails(p, t) {
 				calls[i].Bad++
-				failed[p.Site[len(p.Site)-1]]++
 			}
 		}
-		d.calls, d.Failed = append(d.calls, calls), append(d.Failed, failed)
+		d.calls = append(d.calls, calls)
 	}
 }
 
@@ -380,16 +369,6 @@ func (v View) Workloads(from, to hop.Time, elsewhere bool) (all []outage.Workloa
 		}
 	}
 	return all
-}
-
-// LastDeploy is that of an outage.Roster.
-func (v View) LastDeploy(before hop.Time) (version string, since hop.Time) {
-	for _, p := range v.pods {
-		if p.held.from >= v.deployedAt && v.deployed != "" && v.knows(p) && timeAt(p.held.from) < before {
-			return v.deployed, timeAt(p.held.from)
-		}
-	}
-	return "", 0
 }
 
 // HasMany is that of an outage.Roster.

@@ -27,7 +27,7 @@ func ServeFailing(to http.ResponseWriter, r *http.Request, a *api.OutagesAnswer)
 	}
 	up := gauge("up", "1 if this node had an answer that is fresh and whole. Only then does a missing series mean that an outage is over.")
 	since := gauge("since_timestamp_seconds", "When a service's outage began. Absent unless it goes on. It is a root only if it pages.", "service", "root", "severity")
-	info := gauge("service_info", "1 for each of those services, with the id of its outage, and its other suspects, deploy or place in words.", "service", "team", "tier", "regions", "outage", "cause")
+	info := gauge("service_info", "1 for each of those services, with the id of its outage, and its other suspects or place in words.", "service", "team", "tier", "regions", "outage", "cause")
 	expected := gauge("expected", "1 if all of that service's failures are expected. Absent otherwise.", "service")
 	up.WithLabelValues().Set(flag(a != nil && !a.Stale && !a.Partial))
 	// A partial answer's outages are real, and one region's loss must not silence the others.

@@ -65,13 +65,9 @@ declare namespace api {
 
   interface Point extends Logged { start: string; end: string; state: WindowState; flows: number; failed: number; watched_seconds: number }
   interface Series { caller: string; callee: string; flows: number[]; failed: number[]; requests?: number[]; errors?: number[] }
-  interface Deploy { service: string; version: string; previous: string; since: string; region?: string }
-  interface Deploys { deploys?: Deploy[]; total_deploys?: number }
   interface Place { node?: string; zone?: string; region?: string }
-  interface VersionFailures { version: string; failed: number; workloads: number }
-  interface OutageDeploy { version: string; since: string; confined: boolean; versions: VersionFailures[] }
-  interface Cause { deploy?: OutageDeploy; shared?: Place; shared_by?: number; pages_as?: string }
-  interface SeriesAnswer extends Coverage, Deploys { points: Point[]; series: Series[]; relays?: Series }
+  interface Cause { shared?: Place; shared_by?: number; pages_as?: string }
+  interface SeriesAnswer extends Coverage { points: Point[]; series: Series[]; relays?: Series }
 
   interface Depth { depth: number; confirmed: number; doubtful: number }
   interface Dependent extends Logged {
@@ -107,7 +103,7 @@ declare namespace api {
     provisional: boolean; confirmed: boolean; in_settled: boolean; latest?: Latest;
   }
   interface DoubtfulChanges { total_likely_real: number; total_likely_ghosts: number; total_new: number; total_vanished: number; total_changed: number; new: Change[]; vanished: Change[]; changed: Change[] }
-  interface ChangesAnswer extends Coverage, Failures, Deploys {
+  interface ChangesAnswer extends Coverage, Failures {
     base_from: string; base_to: string; base_watched_seconds: number; total_new: number; total_vanished: number; total_changed: number;
     new: Change[]; vanished: Change[]; changed: Change[]; doubtful: DoubtfulChanges;
   }

@@ -3,7 +3,7 @@
 // Once a minute the cart service is redeployed onto addresses that other services
 // have just left. The scheduler reports that 20 to 30 s late, and until then the
 // previous tenants seem to call checkout. Amid the first such ghosts, one service really
-// begins to call it. Then checkout fails for a minute, and again every five. So does a new version of cropper.
+// begins to call it. Then checkout fails for a minute, and again every five.
 //
 // A second demo has two regions and a smaller shop, and cuts the link between them.
 package demo
@@ -102,10 +102,7 @@ func play(ctx context.Context, cluster *local.Cluster, out io.Writer) error {
 		return err
 	})
 	tasks.Go(func() error {
-		// The story of the deploy begins after the replay, which its sources' progress would otherwise overtake.
-		n := narrator{client: c, out: out, begin: func() {
-			tasks.Go(func() error { return playCanary(ctx, c, time.Now().Truncate(time.Second)) })
-		}}
+		n := narrator{client: c, out: out}
 		n.narrate(ctx, plan.Start.Add(history-2*time.Minute), cluster.Addr(0))
 		return nil
 	})

@@ -26,7 +26,6 @@ unconfirmed, and drops them when the leases arrive. They never become final.
 
 In about 15 s, one real new caller appears among those ghosts, marked likely real.
 About 45 s after that, calls to checkout begin to fail, and do so for a minute.
-Then cropper gets a bad deploy, and its outage names the version.
 
 Press Ctrl-C to stop and clean up.
 
@@ -45,9 +44,6 @@ type narrator struct {
 	doubtful   map[string]bool // The callers that were unconfirmed when it last looked.
 	likelyReal map[string]bool
 	failing    bool
-	lastDeploy time.Time
-	// begin is called as it gives the address.
-	begin func()
 }
 
 // narrate gives the map's address once windows before replayed are final, and then
@@ -61,9 +57,8 @@ func (n *narrator) narrate(ctx context.Context, replayed time.Time, addr string)
 		case !welcomed:
 			fmt.Fprintf(n.out, welcome, addr)
 			welcomed, gap = true, storyPoll
-			n.begin()
 		default:
-			for _, line := range slices.Concat(n.changes(answer.Edges), n.failures(&answer), n.badDeploys(ctx, addr)) {
+			for _, line := range append(n.changes(answer.Edges), n.failures(&answer)...) {
 				announce(n.out, line)
 			}
 		}

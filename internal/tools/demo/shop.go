@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/internal/tools/fleet"
 )
 
@@ -48,6 +50,12 @@ func (p pod) acquire(at time.Time) api.Event {
 // feed is a region's scheduler and its probe, which counts the calls that begin there. It sends
 // what is due from start on until ctx ends, and leases the pods that arrive in r.deployed.
 func (r *region) feed(ctx context.Context, start time.Time) error {
+	scheduler := r.client.NewLeaseSource("scheduler")
+	probe, err := r.client.NewProbe(client.ProbeConfig{Source: "probe", WatchingSince: start})
+	if err != nil {
+		return err
+	}
+	defer func() { _ = probe.Stop() }() // What it has not sent goes with the cluster.
 	var events []api.Event
 	for _, call := range shop {
 		for _, p := range []pod{call.from, call.to} {
@@ -56,12 +64,23 @@ func (r *region) feed(ctx context.Context, start time.Time) error {
 			}
 		}
 	}
-	return feed(ctx, r.client, "shop", start, func(second time.Time) (due []api.Event, _ []api.Flow) {
-		if due, events = events, nil; len(r.deployed) > 0 {
-			due = append(due, (<-r.deployed).acquire(second))
+	for sent := start; ; events = nil {
+		now := time.Now().Truncate(time.Second)
+		if len(r.deployed) > 0 {
+			events = append(events, (<-r.deployed).acquire(now))
 		}
-		return due, r.flows(second)
-	})
+		if _, err := scheduler.Send(ctx, events, now); err != nil {
+			return err
+		}
+		for ; sent.Before(now); sent = sent.Add(time.Second) {
+			if err := probe.Add(ctx, r.flows(sent)...); err != nil {
+				return err
+			}
+		}
+		if probe.Advance(now); !wait.Until(ctx, now.Add(time.Second)) {
+			return ctx.Err()
+		}
+	}
 }
 
 // flows returns those of the second that begins at a time.

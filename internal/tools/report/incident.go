@@ -18,7 +18,6 @@ func (p *Page) Changes(caller, callee string, a *api.ChangesAnswer) {
 		p.nothing("changes", a.Coverage)
 	}
 	p.failing(&a.Failures, a.Coverage)
-	p.deploys(a.Deploys, a.To)
 	headers := []string{"CALLER", "CALLEE", "RATES OF", ">BEFORE/S", ">AVG/S", ">NOW/S", ">CHANGE", ">FAILED", ">ERRORS", "STATE", "NOTE"}
 	d := &a.Doubtful
 	logged := slices.ContainsFunc(slices.Concat(a.New, a.Vanished, a.Changed, d.New, d.Vanished, d.Changed), func(c api.Change) bool { return c.Requests+c.BaseRequests > 0 })
@@ -45,7 +44,7 @@ func (p *Page) Changes(caller, callee string, a *api.ChangesAnswer) {
 // CountChanges counts all that a comparison found, sure or not.
 func CountChanges(a *api.ChangesAnswer) int {
 	d := &a.Doubtful
-	return a.TotalFailing + a.TotalDeploys + a.TotalNew + a.TotalVanished + a.TotalChanged + d.TotalNew + d.TotalVanished + d.TotalChanged
+	return a.TotalFailing + a.TotalNew + a.TotalVanished + a.TotalChanged + d.TotalNew + d.TotalVanished + d.TotalChanged
 }
 
 func doubtfulRow(c api.Change, logged bool) []string {

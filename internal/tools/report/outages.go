@@ -93,7 +93,7 @@ func outageNote(o *api.Outage, near time.Time) string {
 	case len(o.CausedBy) > 0:
 		notes = append(notes, "explained by "+someOf(o.CausedBy, len(o.CausedBy)))
 	}
-	notes = slices.Concat(notes, causeNotes(o.Cause, near), outageFacts(o, near))
+	notes = slices.Concat(notes, causeNotes(o.Cause), outageFacts(o, near))
 	seen := map[string]bool{}
 	for _, v := range o.Victims {
 		if !seen[v.Caller] {

@@ -19,7 +19,7 @@ func (p *Page) Failing(a *api.FailingAnswer) {
 	roots, others := partition(a.Services, func(s api.FailingService) bool { return s.Root })
 	headers := []string{"SERVICE", "SINCE", "UNTIL", "SEVERITY", ">CALLERS", ">FAILED", "REGIONS", "NOTE"}
 	row := func(s api.FailingService) []string {
-		since, notes := clock(s.Since, a.To), append(causeNotes(s.Cause, a.To), "called by "+someOf(s.Victims, s.Callers))
+		since, notes := clock(s.Since, a.To), append(causeNotes(s.Cause), "called by "+someOf(s.Victims, s.Callers))
 		if s.OrEarlier {
 			since += " or earlier"
 		}

@@ -15,10 +15,6 @@ func (f *facts) Workloads(s hop.ServiceID, _ hop.Time) (all []lease.Workload) {
 	return all
 }
 
-func (f *facts) Deploys(s hop.ServiceID) []lease.Deploy {
-	return lease.DeploysOf(f.Workloads(s, 0), nil)
-}
-
 func (f *facts) Spread() (nodes, zones bool) {
 	named := [2]map[string]bool{{"": true}, {"": true}}
 	for _, workloads := range f.workloads() {

@@ -40,7 +40,7 @@ function some(label, names = [], total = names.length) {
 function subject(o) {
   const callers = [...new Set(o.victims.map((v) => v.caller))];
   const words = [o.regions.length > 0 && `in ${o.regions.join(", ")}`, isExpected(o) && "expected", o.closed_port && "at a port that has never answered",
-    o.shared && `in ${placeName(o.shared)}`, o.deploy && `${o.deploy.confined ? "only on" : "after the deploy of"} ${o.deploy.version}`,
+    o.shared && `in ${placeName(o.shared)}`,
     o.released && "at addresses that it last held", o.not_seen_to_recover && "not seen to recover"];
   return [
     h("a.name", { href: outageHref(o) }, breakable(o.service)), words.map((word) => word && h("span.via", {}, word)),

@@ -72,15 +72,9 @@ export function timeline(where, ends) {
     },
     shown.map(({ unit, points }) => h("div.traffic", { key: unit, class: unit.toLowerCase() }, plot(points))),
     h("div.stretches", {}, stretches(answer?.windows ?? [], from, to)),
-    answer?.deploys?.map((d) => deployMark(d, from, to)),
     h("div.handle", { style: extent(start, end, from, to) })),
     h("div.ticks", { "aria-hidden": "true" }, ticks(from, to)));
 }
-
-/** @param {api.Deploy} d @param {number} from @param {number} to */
-const deployMark = (d, from, to) =>
-  h("div.deploy", { style: { left: extent(Date.parse(d.since), to, from, to).left }, title: `${d.service} got ${d.version} after ${d.previous} at ${clock(d.since)}` },
-    h("span", {}, d.version));
 
 /** Labels round times. @param {number} from @param {number} to */
 function ticks(from, to) {

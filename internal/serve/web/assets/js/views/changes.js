@@ -2,7 +2,7 @@
 
 import { h } from "../dom.js";
 import { doubtfulFailures, failingTables, failureNote } from "../failing.js";
-import { clock, count, duration, rate, span } from "../format.js";
+import { count, duration, rate, span } from "../format.js";
 import { badge, hideButton, inRequests, latestRate, member, nothing, picker, serviceLink, stateOf, waiting, whyLink } from "../parts.js";
 import { adjust, range, route } from "../route.js";
 import { ask, slow } from "../store.js";
@@ -42,20 +42,10 @@ export function changesTab(service, inbound) {
       basePicker(),
       h("span.note", {}, callers && span(callers.base_from, callers.base_to)),
       filterBox("match", "Filter services")),
-    callers && deployTable(callers),
     h("div.columns", {},
       h("div", {}, callers ? groups("caller", callers, match ? callers : inbound) : waiting()),
       h("div", {}, callees ? groups("callee", callees) : waiting())));
 }
-
-/** @param {api.Deploys} answer */
-const deployTable = ({ deploys = [], total_deploys: total }) => table({
-  id: "deploys", title: "Deploys", first: 4, rows: deploys, total, key: (d) => JSON.stringify(d),
-  columns: [
-    { title: "Service", kind: "subject", cell: (d) => [serviceLink(d.service), h("span.via", {}, `got ${d.version} after ${d.previous}`, d.region && ` in ${d.region}`)] },
-    { title: "At", kind: "since", cell: (d) => clock(d.since) },
-  ],
-});
 
 function basePicker() {
   const offsets = [...new Set([...baselines, Number(route.base ?? baselines[0])])].sort((a, b) => a - b);

@@ -46,8 +46,8 @@ export function outageView(id) {
       h("div.figures", {}, figures(o).map((content) => h("div.figure", {}, content))),
       o.id !== id && line("corrected", "Late leases or flows changed the outage that this link was made for. This is the one that took its place."),
       cause(o, others),
-      place(o), deploy(o), facts(o),
-      h("section.panel", {}, versions(o), paths(o), victims(o),
+      place(o), facts(o),
+      h("section.panel", {}, paths(o), victims(o),
         outageTable({ id: "outage-sharers", title: "Same place", note: "these began with it", first: 8, rows: others.filter((other) => sharePlace(o, other)) }),
         outageTable({ id: "outage-effects", title: "It explains", note: "the outages of its victims", rows: others.filter((other) => other.caused_by?.includes(o.service)) })),
       h("p.chips", { id: "onward" }, h("span.note", {}, "On the map at that time"), h("a", { href: mapHref(o, { service: o.service }) }, "Who calls it"),
@@ -112,24 +112,6 @@ const sharePlace = (o, other) => Boolean(o.shared_by && other.shared_by) && plac
 const place = (o) => o.shared && line(placeName(o.shared), o.shared_by
   ? `${several(o.shared_by, "service")} began to fail there together.${o.pages_as ? " They page as one alert." : ""}`
   : "Its failures beyond the usual rate all went there, and its other calls are as usual.", isRed(o));
-
-/** @param {api.Outage} o */
-function deploy(o) {
-  if (!o.deploy) return null;
-  const { version, since, confined } = o.deploy;
-  const verdict = confined ? "Its failures beyond the usual rate all went to that version." : "That alone does not make it the cause.";
-  return line("deploy", `It got version ${version} at ${clock(since)} UTC. ${verdict}`, confined && isRed(o));
-}
-
-/** @param {api.Outage} o */
-const versions = (o) => table({
-  id: "versions", title: "Failures by version", note: "good calls are not counted by version", rows: o.deploy?.versions ?? [], key: (v) => v.version,
-  columns: [
-    { title: "Version", kind: "subject", cell: (v) => [h("span.name", {}, breakable(v.version)), v.version === o.deploy?.version && h("span.via", {}, "new")] },
-    { title: "Failed", kind: "number", cell: (v) => count(v.failed) },
-    { title: "Workloads", kind: "number wide", cell: (v) => count(v.workloads) },
-  ],
-});
 
 /** @param {api.Outage} o */
 const facts = (o) => [

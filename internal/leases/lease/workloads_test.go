@@ -13,18 +13,15 @@ import (
 )
 
 // Three workloads roll through versions, and now and then only restart. Cuts and restarts of the table come at any time.
-func TestDeploysAndWorkloadsOutliveTheirLeasesMemory(t *testing.T) {
+func TestWorkloadsOutliveTheirLeasesMemory(t *testing.T) {
 	for seed := range uint64(40) {
 		s, random := newScenario(t), rand.New(rand.NewPCG(seed, 0))
 		s.PartitionEvents = []int{4, PartitionEvents}[seed%2]
-		var want []Deploy
 		var held [3]api.Event
 		var all []api.Event
-		version, now := "v0", 100
+		now := 100
 		for round := range 12 {
-			if next := fmt.Sprint("v", random.IntN(3)); round > 0 && next != version {
-				want, version = append(want, Deploy{next, version, sec(now)}), next
-			}
+			version := fmt.Sprint("v", random.IntN(3))
 			for i := range held {
 				e := acquired(now+5*i, fmt.Sprintf("10.0.%d.%d", random.IntN(2), i+1), fmt.Sprint("cart-", round, i))
 				e.Version, e.Zone = version, fmt.Sprint("zone", i)
@@ -41,49 +38,12 @@ func TestDeploysAndWorkloadsOutliveTheirLeasesMemory(t *testing.T) {
 				s.restart()
 			}
 			cart, _ := s.Service("cart")
-			if got := s.Deploys(cart); !slices.Equal(got, want) || len(want) > 0 && !slices.Contains(s.Versioned(), cart) {
-				t.Fatalf("seed %d, round %d: got the deploys %v, want %v", seed, round, got, want)
-			}
 			e := all[random.IntN(len(all))]
 			at := hop.At(e.Time) + second
 			if !slices.ContainsFunc(s.Workloads(cart, at), func(w Workload) bool {
 				return w.IP.Netip() == e.Address && w.From <= at && at < w.Until && w.Version == e.Version && w.Zone == e.Zone
 			}) {
 				t.Fatalf("seed %d, round %d: %+v is not among %v", seed, round, e, s.Workloads(cart, at))
-			}
-		}
-	}
-}
-
-// A canary comes and goes beside the old version, which in some rounds is away for a few seconds.
-func TestARollbackIsADeployThoughTheOldVersionStillRan(t *testing.T) {
-	for seed := range uint64(40) {
-		s, random := newScenario(t), rand.New(rand.NewPCG(seed, 0))
-		start := func(at int, ip, workload, version string) {
-			e := acquired(at, ip, workload)
-			e.Version = version
-			s.send(e)
-		}
-		var want []Deploy
-		old, now := "cart-0", 100
-		start(now, "10.0.0.1", old, "v1")
-		for round := range 4 {
-			canary, from := fmt.Sprint("cart-c", round), now+70+random.IntN(100)
-			now = from + 15 + random.IntN(40)
-			start(from, "10.0.0.2", canary, "v2")
-			if random.IntN(2) == 0 {
-				s.send(released(from+5, "10.0.0.1", old))
-				old = fmt.Sprint("cart-", round+1)
-				start(now-5, "10.0.0.1", old, "v1")
-			}
-			s.send(released(now, "10.0.0.2", canary))
-			want = append(want, Deploy{"v2", "v1", sec(from)}, Deploy{"v1", "v2", sec(now)})
-			if random.IntN(2) == 0 {
-				s.archive(now + 30 - random.IntN(60))
-			}
-			cart, _ := s.Service("cart")
-			if got := s.Deploys(cart); !slices.Equal(got, want) {
-				t.Fatalf("seed %d, round %d: got the deploys %v, want %v", seed, round, got, want)
 			}
 		}
 	}
