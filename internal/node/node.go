@@ -212,7 +212,7 @@ func local[M replica.Machine](n *Node, g replica.GroupID) (M, bool) {
 func (n *Node) newControl(g *backup.Donor) replica.Machine {
 	m := control.New(g, control.Config{
 		Env: n.env, Settings: n.cfg.Settings, FlowWeight: n.cfg.FlowWeight, FoundingLogs: g.Host().Roster().Founding(logKind),
-		Clock:  func() (time.Time, bool) { return g.Host().Clock() },
+		Clock: func() (time.Time, bool) { return g.Host().Clock() }, Version: g.Host().Version,
 		Logs:   func() int { return n.count(logKind) },
 		Survey: n.survey, Starved: func() bool { return g.Host().Roster().Starved() },
 		Shards: n.Shards, FoundingShards: g.Host().Roster().Founding(shardKind), Expected: n.cfg.Expected, Region: n.cfg.Region,

@@ -21,7 +21,7 @@ const (
 // today's program can read no command, control entry, step or snapshot, and no request of another region.
 // It has, by file, pairs of a text and what replaces it.
 var nextRelease = map[string][]string{
-	"internal/base/compat/compat.go": {"Newest = First", "Newest = First + 1"},
+	"internal/base/compat/compat.go": {"Newest = Second", "Newest = Second + 1"},
 	"cmd/leasemap/serve.go": {
 		"import (", `import ("github.com/leasemap/leasemap/internal/base/codec"`,
 		"shedding.Store(streams)", "shedding.Store(streams); codec.SetNext(func() bool { return n.Version() == n.Host().Build().Newest })",

@@ -11,10 +11,12 @@ type Version uint8
 const (
 	// First is release 0.6.0's. What an earlier release stored opens as this one.
 	First Version = 8
+	// Second is release 0.6.1's. Whatever 0.6.0 would misread, drop or apply otherwise waits until the cluster has it.
+	Second Version = 9
 	// Oldest is the first version that this build runs.
 	Oldest = First
 	// Newest is the last. It rises when a release can write anything that the one before would misread.
-	Newest = First
+	Newest = Second
 )
 
 // A Build is a program, with the versions that it runs. The zero Build is one from

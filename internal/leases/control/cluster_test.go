@@ -49,7 +49,7 @@ func newCluster(t *testing.T, seed uint64) *cluster {
 func (c *cluster) start(n *member) {
 	env, net := n.Boot()
 	build := func(g *replica.Group) replica.Machine {
-		n.machine = New(g, Config{Env: env, Clock: g.Host().Clock, Logs: func() int { return 1 }, Shards: func() int { return 1 }, FoundingShards: 1})
+		n.machine = New(g, Config{Env: env, Version: g.Host().Version, Clock: g.Host().Clock, Logs: func() int { return 1 }, Shards: func() int { return 1 }, FoundingShards: 1})
 		return n.machine
 	}
 	config := replica.Config{Name: n.Addr, Peers: []string{"a", "b", "c"}, SnapshotBytes: 2 << 10, SegmentBytes: 16 << 10, DiskBudget: 32 << 10}

@@ -100,6 +100,7 @@ func (l *leader) tick() {
 			return
 		}
 	}
+	e.Rules = int(l.m.config.Version())
 	l.m.group.Propose(e.encode(), func(_ []byte, err error) {
 		if l.ticking = false; err == nil {
 			l.hurry()

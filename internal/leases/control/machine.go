@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
@@ -35,6 +36,8 @@ type Config struct {
 	Region *RegionChange
 	// Clock returns the cluster's clock, and false while that is unknown.
 	Clock func() (time.Time, bool)
+	// Version returns the cluster's.
+	Version func() compat.Version
 	// Logs returns the number of flow logs in the roster, and 0 while that is unknown.
 	Logs func() int
 	// FoundingLogs is how many the cluster was created with. If it is 0, they are

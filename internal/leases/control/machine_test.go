@@ -11,6 +11,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
@@ -32,15 +33,17 @@ type soloGroup struct {
 	machine  *Machine
 	index    uint64
 	peer     *sim.Disk
+	version  compat.Version
 }
 
 func newSoloGroup(t *testing.T) *soloGroup {
-	g := &soloGroup{t: t, world: sim.NewWorld(1)}
+	g := &soloGroup{t: t, world: sim.NewWorld(1), version: compat.Newest}
 	g.node = g.world.Node("a")
 	g.env, _ = g.node.Boot()
 	g.executor = g.env.NewExecutor("control")
 	g.machine = New(g, Config{
-		Env: g.env, Settings: Settings{CloseDelay: time.Second},
+		Version: func() compat.Version { return g.version },
+		Env:     g.env, Settings: Settings{CloseDelay: time.Second},
 		Clock: func() (time.Time, bool) { return g.env.Now(), true }, Logs: func() int { return 1 }, Shards: func() int { return 1 }, FoundingShards: 1,
 	})
 	g.executor.Do(func() { g.machine.Lead(true) })
@@ -160,5 +163,16 @@ func TestEntryOfALaterReleaseStopsTheNode(t *testing.T) {
 	g.world.Run(time.Second)
 	if err := g.node.Failure(); err == nil || !strings.Contains(err.Error(), "version 2") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheRulesFollowTheClustersVersion(t *testing.T) {
+	g := newSoloGroup(t)
+	for _, g.version = range []compat.Version{compat.First, compat.Second} {
+		g.live(1)
+		g.commit(EncodeBarrier())
+		if got := g.machine.View().Rules; got != g.version {
+			t.Errorf("a cluster of version %d goes by the rules of %d", g.version, got)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -114,7 +115,7 @@ func (s *scenario) sendTick() { s.commit(s.nextTick()) }
 
 func (s *scenario) nextTick() []byte {
 	t := tick{Clock: sec(s.now), Logs: uint16(len(s.logs)), Founding: 3, AwaitListings: s.Restored}
-	return entry{Memory: s.memory, Tick: &tickEntry{Tick: t, Shards: shardCounts{Count: s.shards, Founding: 2}, Digest: s.board.digest(t.Clock)}}.encode()
+	return entry{Rules: int(compat.Newest), Memory: s.memory, Tick: &tickEntry{Tick: t, Shards: shardCounts{Count: s.shards, Founding: 2}, Digest: s.board.digest(t.Clock)}}.encode()
 }
 
 // hear gives the leader a report of the last half second, and lets it tick.

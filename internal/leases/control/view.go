@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/leases/imports"
@@ -18,6 +19,8 @@ import (
 // did not change with the view before it. Watermarks are whole windows, never
 // retreat, and are 0 until they start.
 type View struct {
+	// Rules is the version by which later entries are applied at least. The cluster has reached it, so a node may write its formats.
+	Rules   compat.Version
 	results []lateResult
 
 	Position lease.Position
