@@ -1,5 +1,7 @@
 # Questions over the Model Context Protocol
 
+This feature is [set aside](set-aside.md).
+
 This entry was written afterwards, from the code and from 97f8e1af. That commit records no trial of another design, and no measurement with a real assistant.
 
 ## The problem

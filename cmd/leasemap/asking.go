@@ -14,7 +14,6 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/tools/ask"
 	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
@@ -28,10 +27,6 @@ type reply struct {
 // covered is the reply for an answer about a range, which is empty if it found nothing.
 func covered(answer any, c api.Coverage, empty bool, page func(*report.Page)) reply {
 	return reply{answer, page, doubtOf(c, empty)}
-}
-
-func replyOf(r ask.Reply, err error) (reply, error) {
-	return reply{r.Answer, r.Print, doubtIf(r.Incomplete, errIncomplete)}, err
 }
 
 // A question is asked once, or again and again under --watch.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/tools/ask"
+	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
 func newBlastCommand() *cobra.Command {
@@ -32,7 +32,8 @@ services beyond a hub such as DNS, are folded unless --match, --distance or --gh
 				if ghosts {
 					q.Likely = api.LikelyGhost
 				}
-				return replyOf(ask.Blast(ctx, c, args[0], q))
+				a, err := c.Blast(ctx, args[0], q)
+				return covered(a, a.Coverage, !a.HasCallers(), func(p *report.Page) { p.Blast(&a) }), err
 			})
 		},
 	}

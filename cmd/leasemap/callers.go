@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/tools/ask"
 	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
@@ -45,6 +45,11 @@ func newCalleesCommand() *cobra.Command {
 	})
 }
 
+const (
+	trendPoints = 15  // The width of the TREND column.
+	trendRows   = 200 // The most series that the API gives.
+)
+
 func sideCommand(side report.Side, cmd *cobra.Command) *cobra.Command {
 	var f viewFlags
 	f.register(cmd)
@@ -56,10 +61,34 @@ func sideCommand(side report.Side, cmd *cobra.Command) *cobra.Command {
 	takeServices(cmd, &f.clusterFlags, 1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
-			q := f.query("", "", f.splitRows())
+			q := f.query("", args[0], f.splitRows())
+			if side == report.Callees {
+				q.Caller, q.Callee = q.Callee, q.Caller
+			}
 			q.Latest = !f.json
-			return replyOf(ask.Edges(ctx, c, side, args[0], q))
+			edges, err := c.Edges(ctx, q)
+			var series *api.SeriesAnswer
+			if err == nil && !f.json && edges.Total > 0 {
+				series = trends(ctx, c, q, edges.Coverage)
+			}
+			return covered(edges, edges.Coverage, side.FoundNone(&edges), func(p *report.Page) { p.Edges(args[0], side, &edges, series) }), err
 		})
 	}
 	return cmd
+}
+
+// trends returns the rates over the range of an answer, or nil: a missing column
+// is better than no answer, or than a gap that reads as a drop.
+func trends(ctx context.Context, c *client.Client, q client.Query, of api.Coverage) *api.SeriesAnswer {
+	if of.Partial {
+		return nil
+	}
+	series, err := c.Series(ctx, client.Query{
+		Caller: q.Caller, Callee: q.Callee, From: of.From, To: of.To, Points: trendPoints, Limit: trendRows,
+		CallerRegion: q.CallerRegion, CalleeRegion: q.CalleeRegion, Region: q.Region, CallerLabels: q.CallerLabels, CalleeLabels: q.CalleeLabels,
+	})
+	if err != nil || series.Partial {
+		return nil
+	}
+	return &series
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/tools/ask"
+	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
 func newChangesCommand() *cobra.Command {
@@ -36,7 +36,8 @@ So are failing calls.` + patternHelp + incompleteHelp,
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
 				q := f.query(ends.caller, ends.callee, f.rows())
 				q.BaseFrom, q.BaseTo, q.Factor, q.Latest = baseFrom.Time, baseTo.Time, factor, !f.json
-				return replyOf(ask.Changes(ctx, c, q))
+				a, err := c.Changes(ctx, q)
+				return covered(a, a.Coverage, report.CountChanges(&a) == 0, func(p *report.Page) { p.Changes(ends.caller, ends.callee, &a) }), err
 			})
 		},
 	}

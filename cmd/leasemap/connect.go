@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/tools/ask"
 	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
@@ -53,7 +52,7 @@ func (f *clusterFlags) connect() (*client.Client, error) {
 // withCluster runs use with a client. Its error may quote the cluster, and so is
 // made safe for the terminal.
 func withCluster(f *clusterFlags, use func(*client.Client) error) error {
-	if _, err := ask.ParseMoment(strings.Join(f.to, ",")); err == nil {
+	if _, err := parseMoment(strings.Join(f.to, ",")); err == nil {
 		return errors.New("--to names a node; the end of the range is --to-time")
 	}
 	c, err := f.connect()

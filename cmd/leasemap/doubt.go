@@ -1,8 +1,9 @@
 package main
 
 import (
+	"slices"
+
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/tools/ask"
 )
 
 // A doubt is why an answer that was printed in full still ends in failure. Its
@@ -25,8 +26,11 @@ func (d doubt) Error() string {
 
 const incompleteHelp = "\n\nThe exit code is 3 if the answer is stale or partial, or if it finds nothing while a warning\nsays that something could be hidden."
 
+// doubtOf keeps a script from taking an empty answer under a warning for an all-clear.
+// A name that no lease has used is an answer in itself, unless its first lease may be on its way.
 func doubtOf(c api.Coverage, empty bool) error {
-	return doubtIf(ask.IsIncomplete(c, empty), errIncomplete)
+	hidden := slices.ContainsFunc(c.Warnings, func(w api.Warning) bool { return w.Code != api.WarnUnknownService })
+	return doubtIf(c.Stale || c.Partial || empty && hidden, errIncomplete)
 }
 
 func doubtIf(cond bool, d doubt) error {

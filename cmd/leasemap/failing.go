@@ -6,7 +6,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/tools/ask"
 	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
@@ -23,7 +22,8 @@ each other fail are all roots, unless one of them also fails to reach another.` 
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
-				return replyOf(ask.Failing(ctx, c, during.query("", "", f.rows())))
+				a, err := c.Failing(ctx, during.query("", "", f.rows()))
+				return covered(a, a.Coverage, a.Total+a.TotalEnded == 0, func(p *report.Page) { p.Failing(&a) }), err
 			})
 		},
 	}

@@ -3,12 +3,17 @@ package main
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/tools/ask"
+	"github.com/leasemap/leasemap/internal/tools/report"
 )
+
+// usualOutagesRange covers a shift on call.
+const usualOutagesRange = 24 * time.Hour
 
 func newOutagesCommand() *cobra.Command {
 	var f askFlags
@@ -24,7 +29,18 @@ changes their times, victims or counts. With a service or an id, it lists the vi
 		RunE: func(cmd *cobra.Command, args []string) error {
 			service := slices.Concat(args, []string{""})[0]
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
-				return replyOf(ask.Outages(ctx, c, id, during.query(caller, service, f.rows())))
+				q := during.query(caller, service, f.rows())
+				if q.Since == 0 && q.From.IsZero() {
+					q.Since = usualOutagesRange
+				}
+				var a api.OutagesAnswer
+				var err error
+				if id != "" {
+					a, err = c.Outage(ctx, id, q.Limit)
+				} else {
+					a, err = c.Outages(ctx, q)
+				}
+				return covered(a, a.Coverage, a.Total == 0, func(p *report.Page) { p.Outages(service, &a, service+id != "") }), err
 			})
 		},
 	}

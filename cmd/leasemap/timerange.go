@@ -1,12 +1,15 @@
 package main
 
 import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/tools/ask"
 )
 
 // A period is a flag for a length of time, which may be in days.
@@ -22,13 +25,33 @@ func (p *period) String() string {
 }
 
 func (p *period) Set(text string) error {
-	d, err := ask.ParseLength(text)
+	d, err := time.ParseDuration(text)
+	if days, ok := strings.CutSuffix(text, "d"); ok {
+		var n int64
+		n, err = strconv.ParseInt(days, 10, 16)
+		d = time.Duration(n) * 24 * time.Hour
+	}
+	if err != nil || d <= 0 {
+		return errors.New("want a length of time such as 90s, 5m, 24h or 7d")
+	}
 	*p = period(d)
-	return err
+	return nil
 }
 
 // A moment is a flag for an instant. One given as a time ago is fixed when it is parsed.
 type moment struct{ time.Time }
+
+func parseMoment(text string) (time.Time, error) {
+	var ago period
+	if ago.Set(text) == nil {
+		return time.Now().Add(-time.Duration(ago)), nil
+	}
+	t, err := time.Parse(time.RFC3339Nano, text)
+	if err != nil {
+		return t, fmt.Errorf("want a time such as %s, or a time ago such as 10m", time.Now().UTC().Format(time.RFC3339))
+	}
+	return t, nil
+}
 
 func (m *moment) Type() string { return "time" }
 
@@ -40,7 +63,7 @@ func (m *moment) String() string {
 }
 
 func (m *moment) Set(text string) (err error) {
-	m.Time, err = ask.ParseMoment(text)
+	m.Time, err = parseMoment(text)
 	return err
 }
 

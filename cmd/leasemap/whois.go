@@ -2,12 +2,13 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"net/netip"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/tools/ask"
 	"github.com/leasemap/leasemap/internal/tools/report"
 )
 
@@ -29,7 +30,7 @@ The exit code is 3 if the answer is stale.`,
 		Args:              cobra.ExactArgs(1),
 		ValidArgsFunction: cobra.NoFileCompletions,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			address, err := ask.ParseAddress(args[0])
+			address, err := parseAddressOrEndpoint(args[0])
 			if err != nil {
 				return err
 			}
@@ -42,7 +43,8 @@ The exit code is 3 if the answer is stale.`,
 				})
 			}
 			return f.ask(cmd, func(ctx context.Context, c *client.Client) (reply, error) {
-				return replyOf(ask.Whois(ctx, c, network, address, at.Time))
+				a, err := c.WhoisIn(ctx, network, address, at.Time)
+				return reply{a, func(p *report.Page) { p.Whois(&a) }, doubtIf(a.Stale, errIncomplete)}, err
 			})
 		},
 	}
@@ -55,4 +57,16 @@ The exit code is 3 if the answer is stale.`,
 		cmd.MarkFlagsMutuallyExclusive("at", other)
 	}
 	return cmd
+}
+
+// parseAddressOrEndpoint also takes ADDRESS:PORT, as pasted from a log or a sample flow.
+func parseAddressOrEndpoint(text string) (netip.Addr, error) {
+	if endpoint, err := netip.ParseAddrPort(text); err == nil {
+		return endpoint.Addr(), nil
+	}
+	address, err := netip.ParseAddr(text)
+	if err != nil {
+		return address, fmt.Errorf("%q is not an IP address", text)
+	}
+	return address, nil
 }

@@ -13,6 +13,5 @@ var version string
 func main() {
 	root := &cobra.Command{Use: "leasemap-agent", Short: "Feed a leasemap cluster with a real fleet's leases and connections"}
 	root.AddCommand(newKubernetesCommand(), newStaticCommand(), newGuardCommand(), newZoneCommand(), newProbeCommand(), newLogsCommand(), newHubbleCommand(), newOTLPCommand())
-	root.AddCommand(newMCPCommand())
 	cli.Main(root, version)
 }
