@@ -183,7 +183,7 @@ backups:
     limits: { memory: 256Mi }
 
 monitoring:
-  # Makes a ServiceMonitor and a PrometheusRule for the Prometheus Operator, and dashboards for Grafana's sidecar.
+  # Makes a ServiceMonitor and a PrometheusRule for the Prometheus Operator, and a dashboard for Grafana's sidecar.
   enabled: false
   # The labels by which your Prometheus selects them.
   labels: {}
@@ -191,6 +191,3 @@ monitoring:
   callees: []
   # Where your copy of docs/runbook.md is, if the alerts should link to that.
   runbook: ""
-  # Turns off or tunes alerts by name. Each takes enabled, for, expr, labels and annotations, as in
-  # { LeasemapUnattributed: { enabled: false }, LeasemapNodeDown: { for: 10m, labels: { severity: critical } } }.
-  rules: {}

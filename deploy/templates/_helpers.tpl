@@ -202,20 +202,3 @@ resources:
 storageClassName: {{ toJson . }}
 {{- end }}
 {{- end }}
-
-{{- /* Takes the root and a file of Prometheus rules, and gives its groups as monitoring.rules changes them. */}}
-{{- define "leasemap.rules" }}
-{{- $changes := (first .).Values.monitoring.rules }}
-{{- $groups := (last . | fromYaml).groups }}
-{{- range $group := $groups }}
-{{- $kept := list }}
-{{- range .rules }}
-{{- $change := get $changes (.alert | default "") | default dict }}
-{{- if dig "enabled" true $change }}
-{{- $kept = append $kept (mergeOverwrite . (omit $change "enabled")) }}
-{{- end }}
-{{- end }}
-{{- $_ := set $group "rules" $kept }}
-{{- end }}
-{{- toYaml $groups }}
-{{- end }}

@@ -64,7 +64,6 @@ metadata:
   namespace: {{ toJson .Release.Namespace }}
   labels: {{ toJson .Values.monitoring.labels }}
 spec:
-  groups:
-    {{- include "leasemap.rules" (list $ (.Files.Get "prometheus/backups.yaml")) | nindent 4 }}
+  {{- .Files.Get "prometheus/backups.yaml" | nindent 2 }}
 {{- end }}
 {{- end }}

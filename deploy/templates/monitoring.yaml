@@ -1,10 +1,5 @@
 {{- if and .Values.nodes.enabled .Values.monitoring.enabled }}
 {{- $monitoring := .Values.monitoring }}
-{{- range $name, $_ := $monitoring.rules }}
-{{- if not (contains (printf "- alert: %s\n" $name) (($.Files.Glob "prometheus/*.yaml").AsConfig | fromYaml | values | join "\n")) }}
-{{- fail (printf "monitoring.rules: no alert is named %s" $name) }}
-{{- end }}
-{{- end }}
 {{- /* Each file of rules reads the scrape job of this name. */}}
 {{- $jobs := list (dict "name" "leasemap" "path" "/metrics" "rules" "alerts") (dict "name" "leasemap-failing" "path" "/metrics/failing" "rules" "failing" "interval" "5s") }}
 {{- with $monitoring.callees }}
@@ -66,7 +61,7 @@ spec:
     {{- with $monitoring.runbook }}
     {{- $text = replace "https://github.com/leasemap/leasemap/blob/main/docs/runbook.md" . $text }}
     {{- end }}
-    {{- include "leasemap.rules" (list $ (regexReplaceAllLiteral `https://\{\{ with .*?\{\{ end \}\}` $text $url)) | nindent 4 }}
+    {{- (regexReplaceAllLiteral `https://\{\{ with .*?\{\{ end \}\}` $text $url | fromYaml).groups | toYaml | nindent 4 }}
     {{- end }}
 ---
 apiVersion: v1
@@ -77,5 +72,4 @@ metadata:
   labels: { grafana_dashboard: "1" }
 data:
   leasemap-callers.json: {{ .Files.Get "grafana/callers.json" | toJson }}
-  leasemap-outages.json: {{ .Files.Get "grafana/outages.json" | toJson }}
 {{- end }}

@@ -105,22 +105,15 @@ func TestPrometheusFiresOnANewCallerAndNotOnGhosts(t *testing.T) {
 	p.await(t, `ALERTS{alertname="LeasemapCallsNotRelayed",behind="gateway"}`, 1)
 	p.checkRules(t)
 
-	for _, query := range panelQueries(t, "callers") {
-		if strings.Contains(query, "$callee") {
-			p.await(t, strings.ReplaceAll(query, "$callee", "db"), 1)
-		}
-	}
-}
-
-func panelQueries(t *testing.T, name string) (queries []string) {
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
 	}
-	text, err := os.ReadFile(rig.Repo("deploy/grafana/" + name + ".json"))
+	text, err := os.ReadFile(rig.Repo("deploy/grafana/callers.json"))
 	rig.Check(t, err)
 	rig.Check(t, json.Unmarshal(text, &dashboard))
 	for _, panel := range dashboard.Panels {
-		queries = append(queries, panel.Targets[0].Expr)
+		if query := panel.Targets[0].Expr; strings.Contains(query, "$callee") {
+			p.await(t, strings.ReplaceAll(query, "$callee", "db"), 1)
+		}
 	}
-	return queries
 }

@@ -52,9 +52,6 @@ func TestPrometheusPagesForTheRootAloneAndLinksToItsOutage(t *testing.T) {
 	p := startPrometheus(t, "failing.yaml", "job_name: leasemap-failing, metrics_path: /metrics/failing", c.Addresses)
 	p.checkRules(t)
 	p.awaitPageForDB(t, c, broke)
-	for _, query := range panelQueries(t, "outages") { // This job has no requests.
-		p.await(t, query, min(strings.Count(query, "leasemap_failing_"), 1))
-	}
 	t.Run("under the chart's monitor", func(t *testing.T) {
 		startPrometheus(t, "failing.yaml", operatorsJob(t, "/metrics/failing"), c.Addresses).awaitPageForDB(t, c, broke)
 	})
