@@ -93,10 +93,6 @@ Identical questions share an answer for 200 ms from when its computing began. `s
 On edges, hops and changes, `match` keeps only the rows with a name that has its text, or fits it as a pattern, in any case. Text in double quotes matches only that whole name. A name that was asked about does not count. The totals then count those rows.
 
 A busy node may give its last answer to the same question, up to 2 minutes old, in place of a refusal. That is `stale` once it is 5 s behind, and its `Age` header says how long to wait before asking again.
-
-`GET /v1/batch` takes up to 32 questions such as `edges?callee=db`, so that a page of the web map makes one request in 2 s. Those in the parameter `q` are asked at once, and those in `heavy` in turn.
-Each answer comes when it is ready, after a line of JSON with its `question` (from 0, through `q` and then `heavy`), `status`, `waited_ms`, `headers` and `bytes`. A proxy should not buffer it.
-
 A node that is cut off or catching up still answers, with these labels. `whois` and `sources` give 503 while the node has no leases at all, and `sources` also while a flow log has no leader, or if a probe moves between nodes during the request.
 
 `by=workload`, `node`, `port` or `address` adds a `breakdown` to an explanation, and a [`request_breakdown`](../docs/access-logs.md#requests-in-each-view) if it has requests: the busiest `callers` and `callees`, with their `flows`, `failed` and `last_seen`. `shares` is the most in each list: `limit` by default, and 0 for all. An address behind `(unattributed)` has its `reason`. Each flow log reads its raw flows, newest first, for 1.2 s or until it has 20,000 shares, and for 0.1 s while its counting is behind. So the breakdown covers `flows` of the edge's `edge_flows`, from `from` to `to`. The logs may reach back unequally, so the shares are exact only when those two counts agree. For an edge through a middlebox, the callees are that middlebox's.

@@ -47,7 +47,7 @@ a fault that ignored a retracted failure, since its counts were too large to rea
 
 ## A page makes one request
 
-A page made four in 2 s. It now sends those that it repeats together, to `/v1/batch`.
+This part is [set aside](set-aside.md). A page makes four in 2 s. With it, a page sent those that it repeats together, to `/v1/batch`.
 
 - **One JSON object** would make the callers wait for the blast radius, so each answer is sent when it is ready.
 - **One compressed stream** would compress a popular answer for every reader, so each answer keeps its own gzip, and the page unpacks it.

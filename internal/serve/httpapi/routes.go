@@ -8,7 +8,6 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/serve/access"
-	"github.com/leasemap/leasemap/internal/serve/batch"
 	"github.com/leasemap/leasemap/internal/serve/web"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -133,7 +132,7 @@ func (s *server) table() []*route {
 	}, &route{
 		path: "/v1/settings", summary: "The settings that decide results or delete data",
 		get: func(*http.Request) reply { return outcome(s.Node.Settings()) }, answer: api.SettingsAnswer{},
-	}, &route{path: batch.Path, raw: http.HandlerFunc(s.serveBatch)}, &route{path: "/metrics", summary: "This node's metrics, for Prometheus", raw: s.metrics.Handler()}, &route{
+	}, &route{path: "/metrics", summary: "This node's metrics, for Prometheus", raw: s.metrics.Handler()}, &route{
 		path: "/metrics/edges", summary: "The callers of up to 100 services, each named by a callee parameter, for Prometheus",
 		raw: http.HandlerFunc(s.scrapeEdges),
 	}, &route{path: "/metrics/failing", summary: "The whole fleet's failing services, for Prometheus", raw: http.HandlerFunc(s.scrapeFailing)})

@@ -3,13 +3,11 @@ package web_test
 import (
 	"context"
 	"encoding/json"
-	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/netip"
 	"net/url"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -21,7 +19,6 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/serve/batch"
 	"github.com/leasemap/leasemap/internal/testkit/browsertest"
 	"github.com/leasemap/leasemap/internal/testkit/slowtest"
 )
@@ -46,28 +43,9 @@ func (s scene) past() string {
 // gate returns the address of a server that stands in front of a node.
 func (s scene) gate(serve func(w http.ResponseWriter, r *http.Request, node http.Handler)) string {
 	node := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: s.cluster.Addr(0)})
-	gate := httptest.NewServer(oneByOne(func(w http.ResponseWriter, r *http.Request) { serve(w, r, node) }))
+	gate := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { serve(w, r, node) }))
 	s.Cleanup(gate.Close)
 	return gate.URL
-}
-
-// oneByOne shows a handler each question of a batch as a request of its own.
-func oneByOne(serve http.HandlerFunc) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		all, atOnce, err := batch.Parse(r)
-		if r.URL.Path != batch.Path || err != nil {
-			serve(w, r)
-			return
-		}
-		batch.Serve(w, all, atOnce, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			got := httptest.NewRecorder()
-			serve(got, r)
-			maps.Copy(w.Header(), got.Header())
-			w.Header().Set("Content-Length", strconv.Itoa(got.Body.Len()))
-			w.WriteHeader(got.Code)
-			_, _ = got.Body.WriteTo(w)
-		}))
-	}
 }
 
 func refuse(w http.ResponseWriter, code api.Code, message string) {

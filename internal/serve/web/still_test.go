@@ -68,7 +68,7 @@ func serveStills(t *testing.T, node string, onShow *atomic.Pointer[still]) strin
 	target, err := url.Parse(node)
 	check(t, err)
 	pages := httputil.NewSingleHostReverseProxy(target)
-	server := httptest.NewServer(oneByOne(func(w http.ResponseWriter, r *http.Request) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if !strings.HasPrefix(r.URL.Path, "/v1/") || r.URL.Path == "/v1/whois" {
 			pages.ServeHTTP(w, r)
 		} else if answer, taken := (*onShow.Load())[stillKey(r.URL)]; taken {

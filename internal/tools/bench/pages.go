@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/wait"
-	"github.com/leasemap/leasemap/internal/serve/batch"
 	"github.com/leasemap/leasemap/internal/tools/fleet"
 )
 
@@ -39,7 +37,6 @@ const (
 
 // These are the web map's own, from its store.js and main.js.
 const (
-	pageBeat       = 2 * time.Second
 	pageTick       = 500 * time.Millisecond
 	pageTimeout    = 15 * time.Second
 	busyRetry      = time.Second
@@ -137,57 +134,40 @@ func distinct(draw func() string, n int) (names []string) {
 	return names
 }
 
-// A pageSlot is a question of one page.
-type pageSlot struct {
-	pageQuestion
-	due    time.Time
-	retry  time.Duration
-	asking bool
-}
-
-// read plays one page. It asks what is due in one request, and makes at most one a beat.
+// read plays one page.
 func (c *crowdPlayer) read(ctx context.Context, firstNode int, service string, questions []pageQuestion) {
 	var (
 		asking sync.WaitGroup
 		node   atomic.Int64
-		slots  []*pageSlot
 	)
-	defer asking.Wait()
 	node.Store(int64(firstNode))
+	heavyTurn := make(chan struct{}, 1)
 	for _, q := range questions {
-		q.target = strings.ReplaceAll(q.target, "SERVICE", url.QueryEscape(service))
-		slots = append(slots, &pageSlot{pageQuestion: q, retry: busyRetry})
-	}
-	for rest := time.Duration(0); time.Until(c.until) > rest && wait.For(ctx, rest); rest = pageBeat + rand.N(pageTick) {
-		var light, heavy []*pageSlot
-		c.mu.Lock()
-		heavyTurn := !slices.ContainsFunc(slots, func(s *pageSlot) bool { return s.heavy && s.asking })
-		for _, s := range slots {
-			switch {
-			case s.asking || time.Until(s.due) > pageBeat/2:
-			case !s.heavy:
-				light, s.asking = append(light, s), true
-			case heavyTurn:
-				heavy, s.asking = append(heavy, s), true
+		target := strings.ReplaceAll(q.target, "SERVICE", url.QueryEscape(service))
+		asking.Go(func() {
+			retry := busyRetry
+			for rest := time.Duration(0); time.Until(c.until) > rest && wait.For(ctx, rest); {
+				if q.heavy {
+					heavyTurn <- struct{}{}
+				}
+				got := c.ask(ctx, &node, target, q.kind == callersKind && rand.N(checkEvery) == 0)
+				if q.heavy {
+					<-heavyTurn
+				}
+				c.mu.Lock()
+				c.seen.add(q.kind, got)
+				c.mu.Unlock()
+				if got.status == http.StatusTooManyRequests {
+					rest, retry = retry, min(2*retry, longestBackOff)
+				} else {
+					rest, retry = q.restAfter(got), busyRetry
+				}
+				rest += rand.N(pageTick)
 			}
-		}
-		c.mu.Unlock()
-		if len(light)+len(heavy) > 0 {
-			asking.Go(func() { c.ask(ctx, &node, light, heavy) })
-		}
+		})
+		wait.For(ctx, time.Millisecond)
 	}
-}
-
-// note records what came of a slot's question, and when to ask it again.
-func (c *crowdPlayer) note(s *pageSlot, got sighting) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.seen.add(s.kind, got)
-	if s.asking = false; got.status == http.StatusTooManyRequests {
-		s.due, s.retry = time.Now().Add(s.retry), min(2*s.retry, longestBackOff)
-	} else {
-		s.due, s.retry = time.Now().Add(s.restAfter(got)), busyRetry
-	}
+	asking.Wait()
 }
 
 func (q pageQuestion) restAfter(got sighting) time.Duration {
@@ -199,33 +179,9 @@ func (q pageQuestion) restAfter(got sighting) time.Duration {
 }
 
 // ask moves the page to any other node if its own is gone, as its reader would. The wait includes that.
-func (c *crowdPlayer) ask(ctx context.Context, node *atomic.Int64, light, heavy []*pageSlot) {
-	began, params, unanswered := time.Now(), url.Values{}, slices.Concat(light, heavy)
-	for _, s := range unanswered {
-		params.Add(map[bool]string{false: "q", true: "heavy"}[s.heavy], s.target)
-	}
-	if response := c.send(ctx, node, "batch?"+params.Encode()); response != nil {
-		_ = batch.Read(response.Body, func(head batch.Head, one *http.Response) { // Any error leaves some unanswered.
-			if head.Status == 0 || head.Question >= len(unanswered) {
-				return
-			}
-			s := unanswered[head.Question]
-			got := c.receive(one, s.kind == callersKind && rand.N(checkEvery) == 0)
-			got.took, unanswered[head.Question] = time.Since(began)-time.Duration(head.WaitedMillis)*time.Millisecond, nil
-			c.note(s, got)
-		})
-		_ = response.Body.Close()
-	}
-	for _, s := range unanswered {
-		if s != nil {
-			c.note(s, sighting{})
-		}
-	}
-}
-
-// send returns nil if no node answers.
-func (c *crowdPlayer) send(ctx context.Context, node *atomic.Int64, target string) *http.Response {
+func (c *crowdPlayer) ask(ctx context.Context, node *atomic.Int64, target string, checkEdges bool) (got sighting) {
 	began := time.Now()
+	defer func() { got.took = time.Since(began) }()
 	for range c.nodes {
 		at := node.Load()
 		request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.nodes[at]+target, nil)
@@ -235,8 +191,10 @@ func (c *crowdPlayer) send(ctx context.Context, node *atomic.Int64, target strin
 		if c.token != "" {
 			request.Header.Set("Authorization", "Bearer "+c.token)
 		}
-		if response, err := c.http.Do(request); err == nil {
-			return response
+		response, err := c.http.Do(request)
+		if err == nil {
+			defer response.Body.Close()
+			return c.receive(response, checkEdges)
 		}
 		if n := int64(len(c.nodes)); n > 1 {
 			node.CompareAndSwap(at, (at+1+rand.N(n-1))%n)
@@ -245,7 +203,7 @@ func (c *crowdPlayer) send(ctx context.Context, node *atomic.Int64, target strin
 			break
 		}
 	}
-	return nil
+	return sighting{}
 }
 
 func (c *crowdPlayer) receive(response *http.Response, checkEdges bool) sighting {

@@ -1,7 +1,6 @@
 // Views call ask() while they are drawn, and get the latest answer if there is one.
 // The store fetches what was asked for, keeps it fresh, and forgets the rest.
 
-import { askTogether } from "./batch.js";
 import { redraw } from "./dom.js";
 import { route } from "./route.js";
 import { noteSession, signIn, signInAt, signInUnasked, signOut } from "./session.js";
@@ -39,8 +38,6 @@ const rests = { main: 3, aside: 10 };
 /** As the Retry-After of a node that is busy. It doubles with each refusal. */
 const busyRetry = 1000;
 const requestTimeout = 15_000;
-/** Proxies refuse a URL of 8 KB, and escaping can nearly double a batch's questions. */
-const maxBatchLength = 4000;
 const noAnswer = "The node that serves this page does not answer.";
 /** An answer that is this much overdue is called old, as the cluster does after 5 s. */
 const grace = 5000;
@@ -53,8 +50,6 @@ let slots = new Map();
 /** @type {Map<string, Slot>} */
 let asked = new Map();
 let paused = false;
-/** When the next batch may go. */
-let batchAt = 0;
 /** Set for the one drawing in which a pause pins the range: the answers on show already fit it. */
 let keepAnswers = false;
 
@@ -111,27 +106,12 @@ export function fetchAsked() {
   if (tokenWanted) slots.clear();
   const refreshing = (/** @type {Slot} */ slot) => !(paused && slot.pausable && slot.answer) && !document.hidden;
   // A question has one request at a time, so that scrubbing or a slow node can't pile them up.
-  const now = performance.now();
-  const idle = [...slots.values()].filter((slot) => !slot.request).sort((a, b) => a.dueAt - b.dueAt || Number(Boolean(a.aside)) - Number(Boolean(b.aside)));
+  const due = [...slots.values()].filter((slot) => !slot.request && (slot.dueAt === -Infinity || (refreshing(slot) && performance.now() >= slot.dueAt)));
+  due.sort((a, b) => a.dueAt - b.dueAt || Number(Boolean(a.aside)) - Number(Boolean(b.aside)));
   // The heavy ones take turns, or on a small node they would time out behind each other.
-  const hasTurn = (/** @type {Slot} */ slot) => !slot.heavy || ![...slots.values()].some((other) => other.heavy && other.request);
-  for (const slot of idle) {
-    if (slot.dueAt === -Infinity && hasTurn(slot)) load(slot, (signal) => send(slot.url, signal).then((response) => ({ response, waited: 0 })));
+  for (const slot of due) {
+    if (!slot.heavy || ![...slots.values()].some((other) => other.heavy && other.request)) load(slot);
   }
-  // Those that are asked again go together, and take along any that are nearly due.
-  const again = idle.filter((slot) => slot.dueAt !== -Infinity && slot.dueAt <= now + quick / 2 && refreshing(slot) && hasTurn(slot));
-  if (now >= batchAt && again.some((slot) => slot.dueAt <= now)) loadTogether(again);
-}
-
-/** @param {Slot[]} due */
-function loadTogether(due) {
-  let length = 0;
-  const taken = due.filter((slot, i) => (length += slot.url.length) <= maxBatchLength || i === 0);
-  const [light, heavy] = [taken.filter((slot) => !slot.heavy), taken.filter((slot) => slot.heavy)];
-  const parts = askTogether(light.map((slot) => slot.url), heavy.map((slot) => slot.url), (url) => send(url, AbortSignal.timeout(requestTimeout)));
-  const dropped = (/** @type {AbortSignal} */ signal) => new Promise((_, reject) => signal.addEventListener("abort", reject));
-  [...light, ...heavy].forEach((slot, i) => load(slot, (signal) => Promise.race([parts[i], dropped(signal)])));
-  batchAt = taken.length < due.length ? 0 : performance.now() + quick;
 }
 
 let watched = { subject: "", state: false };
@@ -140,7 +120,6 @@ let watched = { subject: "", state: false };
 export function refreshOn(subject, state) {
   if (watched.subject === subject && watched.state !== state) {
     for (const slot of slots.values()) slot.dueAt = Math.min(slot.dueAt, performance.now());
-    batchAt = 0;
   }
   watched = { subject, state };
 }
@@ -154,17 +133,15 @@ function isOverdue(slot) {
   return performance.now() - slot.answeredAt > restOf(slot) + wait + grace;
 }
 
-/** @typedef {(signal: AbortSignal) => Promise<import("./batch.js").Part>} Fetcher */
-
-/** @param {Slot} slot @param {Fetcher} fetcher */
-async function load(slot, fetcher) {
-  const { url } = slot;
+/** @param {Slot} slot */
+async function load(slot) {
+  const [{ url }, began] = [slot, performance.now()];
   const request = (slot.request = new AbortController());
   let busy = false;
   try {
-    const { sent, ...got } = await get(fetcher, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
+    const got = await get(url, AbortSignal.any([request.signal, AbortSignal.timeout(requestTimeout)]));
     if (slot.error === noAnswer) askAgainAfterSilence();
-    const took = performance.now() - sent;
+    const took = performance.now() - began;
     Object.assign(slot, got, { answered: url, answeredAt: performance.now(), error: undefined, took, cost: slot.heavy ? Math.min(took, slot.took ?? took) : 0 });
   } catch (error) {
     busy = error instanceof Refusal && error.busy;
@@ -222,19 +199,12 @@ function whyStale(text, freshMillis, sent) {
 }
 
 /** @param {string} url @param {AbortSignal} signal */
-function send(url, signal) {
-  const token = sessionStorage.getItem(tokenKey);
-  return fetch(url, { signal, cache: "no-store", headers: token ? { Authorization: `Bearer ${token}` } : {} });
-}
-
-/** @param {Fetcher} fetcher @param {AbortSignal} signal */
-async function get(fetcher, signal) {
-  const [token, began] = [sessionStorage.getItem(tokenKey), performance.now()];
-  const { response, waited } = await fetcher(signal);
-  const sent = began + waited;
+async function get(url, signal) {
+  const [token, sent] = [sessionStorage.getItem(tokenKey), performance.now()];
+  const response = await fetch(url, { signal, cache: "no-store", headers: token ? { Authorization: `Bearer ${token}` } : {} });
   const body = await read(response, sent);
   noteSession(response);
-  if (response.ok) return { sent, answer: body, kept: 1000 * (Number(response.headers.get("Age")) || 0) };
+  if (response.ok) return { answer: body, kept: 1000 * (Number(response.headers.get("Age")) || 0) };
   // A slow refusal of an earlier token says nothing about the one in use.
   const current = token === sessionStorage.getItem(tokenKey);
   if (current && (response.status === 401 || (response.status === 403 && token))) {
