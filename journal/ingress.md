@@ -1,5 +1,7 @@
 # A controller is known by the address that it publishes
 
+This feature is [set aside](set-aside.md).
+
 ## The problem
 
 An ingress controller was an ordinary service until its pods were annotated. Its callers then had no tie to its backends, and its relays passed for its own calls. A team had to be a label of every pod.
@@ -54,5 +56,3 @@ Eight more watches, each with two requests every 4 s. A kind that the cluster la
 
 The pods that serve an Ingress or a Gateway are gateways with no annotation. They are those of the Service that has the address in its status, and a listener's port: for an Ingress, 80 or 443.
 An accepted TCPRoute or UDPRoute that alone decides a port is followed, unless it selects listeners whose `allowedRoutes` differ. A route by host or path is only possible, so those calls end at the controller unless its [access log](../docs/access-logs.md) shows the backend. A port with over 32 backends has no routes.
-
-A route is `PORT=BACKEND[:PORT]`. The first port is the container's, as the probe reports destinations after NAT. A backend without a `/` is in the pod's namespace. A route holds only while all the service's running pods agree on it, and a pod counts from the start of its lease. One whose routes were edited before it was first seen agrees on none until then, and so does one that changed in a [gap](../docs/connecting.md#time-that-was-not-watched). If a Service leads a port to another of the container's, the first has a route only if both have the same one. If several clusters run the service, their sources must agree too. A port has no route while a cluster that has pods or a Service of that gateway or proxy has none for it. A static file or a program may give a route that the pods have never had. Where a source does not know its pods' route, as before it saw them or for a part of the time that a restore lost, no other source's holds. A malformed annotation is logged and ignored, and so is a host-network pod's.

@@ -63,3 +63,7 @@ The workload is the object's UID. `whois` and `explain` also give its name and n
 The source also reports when a service's last ready pod goes, so `callers` says [since when](../docs/answers.md) it has had none. It is still ready while a Service publishes its unready pods, or has a ready endpoint from another controller. Otherwise calls are then rejected at the Service, at a node port or at a load balancer IP. The source sends routes from those, so that the service's own answers [list those callers](../docs/answers.md#calls-rejected-in-front-of-a-service). A node port leads only from its own cluster's nodes. A port has no route if it leads to over 32 services, or by a hand-written endpoint that may be older than the pod at its address and does not name it in `targetRef`.
 
 The calls of host-network pods are counted under their nodes. Those to a Service over several services, or whose endpoints have other owners, are counted under those. The source sends routes there, so a question about such a name warns with `counted_elsewhere`, and says where to ask. Beyond 8 nodes it says `node:*`. Beyond 32 services, and for endpoints that it can't name, it says `*`. Routes to nodes and to `*` are on port 65535, so that a Service's rejected calls are not judged among other services' calls.
+
+## Fine points of roles and routes
+
+A route is `PORT=BACKEND[:PORT]`. The first port is the container's, as the probe reports destinations after NAT. A backend without a `/` is in the pod's namespace. A route holds only while all the service's running pods agree on it, and a pod counts from the start of its lease. One whose routes were edited before it was first seen agrees on none until then, and so does one that changed in a [gap](../docs/connecting.md#time-that-was-not-watched). If a Service leads a port to another of the container's, the first has a route only if both have the same one. If several clusters run the service, their sources must agree too. A port has no route while a cluster that has pods or a Service of that gateway or proxy has none for it. A static file or a program may give a route that the pods have never had. Where a source does not know its pods' route, as before it saw them or for a part of the time that a restore lost, no other source's holds. A malformed annotation is logged and ignored, and so is a host-network pod's.

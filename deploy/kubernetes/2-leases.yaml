@@ -21,16 +21,9 @@ rules:
   - apiGroups: [cilium.io]
     resources: [ciliumnodes]
     verbs: [list, watch]
-  # For the role and routes of the pods that serve them.
-  - apiGroups: [networking.k8s.io]
-    resources: [ingresses]
-    verbs: [list, watch]
-  - apiGroups: [gateway.networking.k8s.io]
-    resources: [gateways, httproutes, grpcroutes, tlsroutes, tcproutes, udproutes]
-    verbs: [list, watch]
-  # Only their metadata is read, to name each pod's service and team.
+  # Only their metadata is read, to name each pod's service.
   - apiGroups: [""]
-    resources: [namespaces, replicationcontrollers]
+    resources: [replicationcontrollers]
     verbs: [list, watch]
   - apiGroups: [apps]
     resources: [replicasets, deployments, statefulsets, daemonsets]

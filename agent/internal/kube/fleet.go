@@ -30,9 +30,6 @@ type fleet struct {
 	// crossings holds the ports at which a middlebox's Service leads to another of its ports.
 	crossings []crossing
 	leads     leads
-	gateways  gateways
-	// namespaces has the team and tier of each.
-	namespaces map[string]api.Labels
 }
 
 // addNodes adds the nodes. One that was unreachable and has been deleted stays so while it has pods.
@@ -77,7 +74,7 @@ func (f *fleet) namePod(p *pod) {
 			p.Service, p.Kept, sure = owner.Service, true, true
 		}
 	}
-	p.Unsure, p.Unreachable, p.Tags = !sure, f.unreachable[p.Node], f.tagsOf(p)
+	p.Unsure, p.Unreachable, p.Tags = !sure, f.unreachable[p.Node], p.Tags.In(f.zones[p.Node])
 	// A controller is made before its pods, so one that is missing is either deleted,
 	// or on its way through another watch.
 	p.Wait = !sure && f.controllersKnown.UnixNano() < int64(p.seen)
@@ -154,11 +151,7 @@ func (f *fleet) addServices(services []*service, outside view[*endpoints]) {
 			f.leads.addShared(s.ownName(), api.Wildcard)
 		}
 		h.Front.Listeners = s.addVirtualIPs(f.leads, pods, hosts[s])
-		f.Holders = append(f.Holders, h)
-	}
-	f.routeGateways(services, holders, selected)
-	for i, s := range services {
-		f.crossings = append(f.crossings, s.crossings(holders[s].Service, selected[i])...)
+		f.Holders, f.crossings = append(f.Holders, h), append(f.crossings, s.crossings(h.Service, pods)...)
 	}
 	for _, h := range f.Holders {
 		if h.Machine { // The route to itself keeps other clusters' node ports from it.

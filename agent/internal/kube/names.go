@@ -83,14 +83,12 @@ type controller struct {
 	// made is true if it bears the mark of a controller that made it.
 	made       bool
 	controller unique.Handle[reference]
-	labels     api.Labels
 }
 
-func (s *Source) reduceController(kind schema.GroupKind, o metav1.Object) *controller {
+func reduceController(kind schema.GroupKind, o metav1.Object) *controller {
 	made := o.GetLabels()["pod-template-hash"] != "" || o.GetLabels()["openshift.io/deployment-config.name"] != "" ||
 		o.GetAnnotations()["batch.kubernetes.io/cronjob-scheduled-timestamp"] != "" || o.GetGenerateName() != ""
-	named := program{qualifiedName{o.GetNamespace(), o.GetName()}, kind.Kind}
-	return &controller{o.GetUID(), named, controllerKinds[kind].passing, made, controllerOf(o), s.LabelKeys.ofService(o.GetLabels())}
+	return &controller{o.GetUID(), program{qualifiedName{o.GetNamespace(), o.GetName()}, kind.Kind}, controllerKinds[kind].passing, made, controllerOf(o)}
 }
 
 type qualifiedName struct{ namespace, name string }

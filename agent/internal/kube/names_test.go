@@ -160,7 +160,7 @@ func TestReplicaSetKeepsItsCustomControllersName(t *testing.T) {
 func TestCronJobThatHasYetToRunLeavesACustomControllerItsName(t *testing.T) {
 	p := newPlay(t)
 	p.source.controllers[0].reduce = func(o runtime.Object) *controller {
-		return new(Source).reduceController(schema.GroupKind{Group: "batch", Kind: "CronJob"}, o.(metav1.Object))
+		return reduceController(schema.GroupKind{Group: "batch", Kind: "CronJob"}, o.(metav1.Object))
 	}
 	p.see(10, &metav1.PartialObjectMetadata{ObjectMeta: metaOf("web")}, controlled("argoproj.io/v1alpha1", "Rollout", "web", podOf("server", one, runs(0))))
 	p.remove("server")

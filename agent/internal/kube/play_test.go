@@ -12,9 +12,7 @@ import (
 
 	corev1 "k8s.io/api/core/v1"
 	discoveryv1 "k8s.io/api/discovery/v1"
-	networkingv1 "k8s.io/api/networking/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
-	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/types"
@@ -75,11 +73,6 @@ func (p *play) start() {
 	listAs(p, source.endpoints, &discoveryv1.EndpointSlice{})
 	source.endpoints.known, source.pods.known = time.Unix(1, 0), time.Unix(1, 0) // They date edits, and so go by the play's clock.
 	listAs(p, source.ciliumNodes, nil)
-	listAs(p, source.namespaces, nil)
-	listAs(p, source.routers[0], &networkingv1.Ingress{})
-	for _, m := range source.routers[1:] {
-		listAs(p, m, nil)
-	}
 	for _, m := range source.controllers {
 		listAs(p, m, nil)
 	}
@@ -137,11 +130,6 @@ func (p *play) tell(kind watch.EventType, o runtime.Object) {
 		p.source.services.apply(event)
 	case *discoveryv1.EndpointSlice:
 		p.source.endpoints.apply(event)
-	case *networkingv1.Ingress:
-		p.source.routers[0].apply(event)
-	case *unstructured.Unstructured:
-		resource := strings.ToLower(o.GetObjectKind().GroupVersionKind().Kind) + "s"
-		p.source.routers[slices.IndexFunc(p.source.routers, func(m *mirror[*router]) bool { return m.name == resource })].apply(event)
 	default:
 		p.source.controllers[0].apply(event)
 	}
@@ -251,6 +239,6 @@ func serviceOf(name, address, app string, ports ...corev1.ServicePort) *corev1.S
 // followReplicaSets has the objects that are only metadata taken for ReplicaSets.
 func (p *play) followReplicaSets() {
 	p.source.controllers[0].reduce = func(o runtime.Object) *controller {
-		return p.source.reduceController(schema.GroupKind{Group: "apps", Kind: "ReplicaSet"}, o.(metav1.Object))
+		return reduceController(schema.GroupKind{Group: "apps", Kind: "ReplicaSet"}, o.(metav1.Object))
 	}
 }

@@ -25,7 +25,7 @@ const (
 
 // A pod is what matters here of a Pod. There may be 150,000, so it is kept small.
 type pod struct {
-	// Holder's Service, Tags, Kept, Unsure, Unreachable, Wait and Deleted are set by each snapshot. Nothing else changes.
+	// Holder's Service, zone, Kept, Unsure, Unreachable, Wait and Deleted are set by each snapshot. Nothing else changes.
 	ledger.Holder
 	namespace string
 	// place holds the one copy of its namespace and node that pods share.
@@ -35,8 +35,6 @@ type pod struct {
 	labels     []label
 	controller unique.Handle[reference]
 	ports      unique.Handle[containerPort]
-	// ownTags are those of its own labels.
-	ownTags ledger.SharedTags
 	// probe is the one that the pod runs, or nil.
 	probe *api.ExpectedProbe
 	// seen is when this version of it arrived, and relabelled a time by which it last got a new label.
@@ -53,8 +51,6 @@ type pod struct {
 	generated bool
 	// hostNetwork is true if it uses its node's addresses.
 	hostNetwork bool
-	// annotated is true if it has the annotation for a role.
-	annotated bool
 	// unstarted is true if no status has shown an address or a run.
 	unstarted bool
 	// exited is true if it has finished, and each of its containers has a dated exit.
@@ -100,7 +96,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	}
 	p.unstarted = len(object.Status.PodIPs) == 0 && p.Running == 0 && p.LastRun.Until == 0 && p.Earliest == 0
 	p.readReadiness(object)
-	p.ownTags = s.LabelKeys.read(object.Labels)
+	p.Tags = s.LabelKeys.read(object.Labels)
 	p.probe = s.expectedProbe(object)
 	s.readAnnotations(p, object.Annotations)
 	return p
@@ -254,7 +250,6 @@ func (s *Source) readAnnotations(p *pod, annotations map[string]string) {
 	complain := func(problem any) {
 		s.log.Warn("ignoring an annotation", "pod", p.namespace+"/"+p.Name, "reason", problem)
 	}
-	p.annotated = annotations[roleAnnotation] != ""
 	switch p.Role = api.Role(annotations[roleAnnotation]); p.Role {
 	case api.RoleProxy, api.RoleGateway:
 		if p.hostNetwork {

@@ -39,15 +39,6 @@ func (p *pod) declaredPorts() iter.Seq[containerPort] {
 	}
 }
 
-func (p *pod) declares(number uint16) bool {
-	for declared := range p.declaredPorts() {
-		if declared.number == number {
-			return true
-		}
-	}
-	return false
-}
-
 // A servicePort is one port of a Service. Its nodePort is 0 if it has none.
 type servicePort struct {
 	name           string

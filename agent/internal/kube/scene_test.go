@@ -60,7 +60,6 @@ func (s *scene) start() {
 	config.Wrap(func(next http.RoundTripper) http.RoundTripper { return route{&s.network, next} })
 	source, err := New(config, "team.example/service", log)
 	rig.Check(s.T, err)
-	source.LabelKeys = DefaultLabelKeys
 	source.pods.reduce = func(o runtime.Object) *pod {
 		p := source.reducePod(o)
 		if p.namespace != s.namespace {

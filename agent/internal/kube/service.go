@@ -36,14 +36,10 @@ type service struct {
 	qualifiedName
 	selector  []label
 	addresses addresses
-	// hostnames are its load balancer's.
-	hostnames []string
 	ports     []servicePort
 	virtualIP ledger.VirtualIP
 	// created and edited are as a Holder's.
 	created, edited hop.Time
-	// addressed is a time by which it had its own addresses and its load balancer's.
-	addressed hop.Time
 	// leadsOutside is true if its endpoints are its own to name.
 	leadsOutside bool
 	// takesUnready is true if its pods get calls whether they are ready or not.
@@ -56,7 +52,6 @@ func reduceService(o runtime.Object) *service {
 		uid: string(object.UID), qualifiedName: qualifiedName{object.Namespace, object.Name}, selector: labelsOf(object.Namespace, object.Spec.Selector),
 		leadsOutside: len(object.Spec.Selector) == 0 && object.Annotations[endpointsAnnotation] != "ignore",
 		created:      created(object),
-		addressed:    max(created(object), lastWrite(object, "status")),
 		takesUnready: object.Spec.PublishNotReadyAddresses,
 		virtualIP:    ledger.VirtualIP{Version: digest(object.ResourceVersion), Selector: digest(object.Spec.Selector)},
 	}
@@ -66,9 +61,7 @@ func reduceService(o runtime.Object) *service {
 	s.addresses.add(ledger.Assigned, object.Spec.ClusterIPs...)
 	s.addresses.add(ledger.Heard, object.Spec.ExternalIPs...)
 	for _, ingress := range object.Status.LoadBalancer.Ingress {
-		if s.addresses.add(ledger.Heard, ingress.IP); ingress.Hostname != "" {
-			s.hostnames = append(s.hostnames, ingress.Hostname)
-		}
+		s.addresses.add(ledger.Heard, ingress.IP)
 	}
 	return s
 }

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	corev1 "k8s.io/api/core/v1"
 	discoveryv1 "k8s.io/api/discovery/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/runtime"
@@ -21,7 +20,6 @@ import (
 	"k8s.io/client-go/dynamic"
 	coreclient "k8s.io/client-go/kubernetes/typed/core/v1"
 	discoveryclient "k8s.io/client-go/kubernetes/typed/discovery/v1"
-	networkingclient "k8s.io/client-go/kubernetes/typed/networking/v1"
 	"k8s.io/client-go/metadata"
 	"k8s.io/client-go/rest"
 
@@ -61,8 +59,6 @@ type Source struct {
 	services    *mirror[*service]
 	endpoints   *mirror[*endpoints]
 	controllers []*mirror[*controller]
-	routers     []*mirror[*router]
-	namespaces  *mirror[namespace]
 	all         []follower
 
 	// Only snapshot uses these.
@@ -72,11 +68,6 @@ type Source struct {
 	// unreachable and reserved are the last snapshot's.
 	unreachable map[string]bool
 	reserved    map[string]hop.Time
-	// gatewayServices has, by UID, the selectors of the Services that have served a router.
-	gatewayServices map[string]uint64
-	// gatewayNames has those by name, even if they are gone. Heirs has the UIDs that dropHeirs last left out.
-	gatewayNames map[qualifiedName]uint64
-	heirs        map[string]bool
 	// recorded returns the owner that a holder has on record.
 	recorded func(*ledger.Holder) (ledger.Owner, bool)
 	entry    func(string, ledger.Address) ledger.Entry
@@ -100,10 +91,6 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	if err != nil {
 		return nil, err
 	}
-	networking, err := networkingclient.NewForConfig(config)
-	if err != nil {
-		return nil, err
-	}
 	headers, err := metadata.NewForConfig(config)
 	if err != nil {
 		return nil, err
@@ -112,7 +99,7 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	if err != nil {
 		return nil, err
 	}
-	s := &Source{gatewayNames: map[qualifiedName]uint64{}, serviceLabel: serviceLabel, log: log, core: core, now: time.Now, deletedControllers: map[*controller]time.Time{}}
+	s := &Source{serviceLabel: serviceLabel, log: log, core: core, now: time.Now, deletedControllers: map[*controller]time.Time{}}
 	s.pods = addMirror(s, resourceOf("pods", core.Pods("")), s.reducePod)
 	s.pods.succeed, s.pods.loses, s.pods.listed = (*pod).succeed, (*pod).loses, s.datePod
 	s.nodes = addMirror(s, resourceOf("nodes", core.Nodes()), reduceNode)
@@ -130,19 +117,8 @@ func New(config *rest.Config, serviceLabel string, log *slog.Logger) (*Source, e
 	for kind, k := range controllerKinds {
 		c := headers.Resource(schema.GroupVersionResource{Group: kind.Group, Version: "v1", Resource: k.resource})
 		s.controllers = append(s.controllers, addMirror(s, resourceOf(k.resource, c), func(o runtime.Object) *controller {
-			return s.reduceController(kind, o.(metav1.Object))
+			return reduceController(kind, o.(metav1.Object))
 		}))
-	}
-	s.namespaces = addMirror(s, resourceOf("namespaces", headers.Resource(corev1.SchemeGroupVersion.WithResource("namespaces"))), s.reduceNamespace)
-	s.namespaces.optional = true
-	s.routers = append(s.routers, addMirror(s, resourceOf("ingresses", networking.Ingresses("")), s.reduceIngress))
-	for name := range gatewayResources {
-		s.routers = append(s.routers, addMirror(s, resourceOf(name, &anyVersion{client: custom, resource: name}), func(o runtime.Object) *router {
-			return s.reduceGatewayObject(name, o)
-		}))
-	}
-	for _, m := range s.routers {
-		m.optional, m.succeed, m.loses = true, (*router).succeed, (*router).differs
 	}
 	return s, nil
 }
@@ -199,14 +175,10 @@ func (s *Source) snapshot() (ledger.Snapshot, error) {
 	cursor := ledger.Cursor{s.pods.name: pods.cursor, s.nodes.name: nodes.cursor, s.services.name: services.cursor, s.endpoints.name: outside.cursor}
 	controllers, controllersKnown := s.takeControllers(cursor)
 	deleted, skipped := slices.Concat(s.unnamed, pods.deleted), slices.Concat(s.skipped, pods.skipped)
-	routers := s.takeRouters(cursor)
-	gateways := findGateways(services.objects, routers, hop.At(s.now()))
-	s.dropHeirs(gateways)
-	s.gatewayServices = gateways.promote(services.objects, s.gatewayServices, skipped, pods.objects, deleted)
 	names := newNamer(controllers, slices.Concat(skipped, pods.objects, deleted), s.reserved, hop.At(s.now()))
-	f := fleet{namer: names, controllersKnown: controllersKnown, recorded: s.recorded, gateways: gateways, namespaces: labelsByName(s.namespaces.take().objects)}
+	f := fleet{namer: names, controllersKnown: controllersKnown, recorded: s.recorded}
 	f.Relisted, f.Missed = pods.relisted || services.relisted, pods.relisted
-	f.Known, f.Taken = earliest(pods.known, nodes.known, cilium.known, services.known, outside.known, routers.known, controllersKnown), time.Now()
+	f.Known, f.Taken = earliest(pods.known, nodes.known, cilium.known, services.known, outside.known, controllersKnown), time.Now()
 	if nodes.relisted || services.relisted || outside.relisted || nodes.unheard || services.unheard || outside.unheard {
 		f.Rewritten = s.now()
 	}
@@ -252,19 +224,6 @@ func (s *Source) takeControllers(cursor ledger.Cursor) (map[types.UID]*controlle
 		controllers[c.uid] = c
 	}
 	return controllers, known
-}
-
-// takeRouters returns those of all kinds. It adds theirs to a cursor.
-func (s *Source) takeRouters(cursor ledger.Cursor) view[*router] {
-	all := view[*router]{known: time.Now()}
-	for _, m := range s.routers {
-		v := m.take()
-		all.objects, all.deleted = append(all.objects, v.objects...), append(all.deleted, v.past()...)
-		if all.known, all.relisted = earliest(all.known, v.known), all.relisted || v.relisted; v.cursor != "" {
-			cursor[m.name] = v.cursor
-		}
-	}
-	return all
 }
 
 func earliest(first time.Time, others ...time.Time) time.Time {

@@ -368,7 +368,7 @@ func leastPrivilege(s *scene) {
 			s.Errorf("the account may %v %v", rule.Verbs, rule.Resources)
 		}
 	}
-	if followed := 7 + len(controllerKinds) + len(gatewayResources); granted != followed {
+	if followed := 5 + len(controllerKinds); granted != followed {
 		s.Errorf("the account may read %d resources, and the source follows %d", granted, followed)
 	}
 }

@@ -31,7 +31,7 @@ func (c routeClaim) lasts() bool { return c.Until == hop.Forever }
 
 func (c routeClaim) known() bool { return c.To != Backend{} }
 
-func (c routeClaim) sure() bool { return c.known() && !c.Unsure && !c.To.Possible }
+func (c routeClaim) sure() bool { return c.known() && !c.Unsure }
 
 func anyRouteClaim(routeClaim) bool { return true }
 
@@ -186,7 +186,7 @@ func (r *round) endRerouted(l Listener, f *VirtualIP) {
 func (r *round) setRoutes(routes map[Listener]Backend) {
 	for l := range r.routes {
 		for _, d := range r.dissents[l.Service] {
-			agrees := func(c routeClaim) bool { return !c.known() || c.To.Possible || c.To == d.routes[l.Port] }
+			agrees := func(c routeClaim) bool { return !c.known() || c.To == d.routes[l.Port] }
 			for _, c := range r.routes[l] {
 				if !agrees(c) {
 					r.doubt(l, d.within(c.Span).within(Span{r.Complete, r.now}), agrees)

@@ -20,14 +20,12 @@ type Listener struct {
 type Backend struct {
 	Service string `json:"backend"`
 	Port    uint16 `json:"backend_port,omitempty"`
-	// Possible says that only some of the calls may go there, as by their host or path.
-	Possible bool `json:"possible,omitempty"`
 }
 
 // each yields the backends that b lists.
 func (b Backend) each(yield func(Backend) bool) {
 	for service := range strings.SplitSeq(b.Service, ",") {
-		if service != "" && !yield(Backend{service, b.Port, b.Possible}) {
+		if service != "" && !yield(Backend{service, b.Port}) {
 			return
 		}
 	}

@@ -35,6 +35,16 @@ func (s SharedTags) Value() Tags {
 	return s.handle.Value()
 }
 
+// In returns the tags with another zone.
+func (s SharedTags) In(zone string) SharedTags {
+	t := s.Value()
+	if t.Zone == zone {
+		return s
+	}
+	t.Zone = zone
+	return t.Share()
+}
+
 // MarshalJSON implements [json.Marshaler].
 func (s SharedTags) MarshalJSON() ([]byte, error) { return json.Marshal(s.Value()) }
 

@@ -80,7 +80,7 @@ func (l Large) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		list = &corev1.NodeList{ListMeta: page, Items: items(from, to, l.node)}
 	case "services":
 		list = &corev1.ServiceList{ListMeta: page, Items: items(from, to, largeService)}
-	case "ciliumnodes", "ingresses", "gateways", "httproutes", "grpcroutes", "tlsroutes", "tcproutes", "udproutes":
+	case "ciliumnodes":
 		http.Error(w, "no such resource", http.StatusNotFound)
 		return
 	case "endpointslices":
