@@ -118,6 +118,6 @@ Those scenes first shared one map, and seemed to get no notices: a window shows 
 
 A new connection shows in about 3 seconds. The stream has every answer, so a SYN that gets none fails, as in an import with `--unfiltered`. After a break, the agent reads what each Cilium node still has in its buffer, and marks any gap with `probe_blind`. A busy node fills that buffer in seconds, so raise Cilium's `hubble.eventBufferCapacity`. During a gap, or while a node's clock is wrong, calls to or from a node's own address show only as possible. If `--dir` is lost, start with an empty one and the same `--source`.
 
-Cilium can be set to drop events with no report, so the agent also reads its ConfigMap, its `CiliumNodeConfig`s and its DaemonSet, with kubectl's configuration or its pod's account. If the ConfigMap is not `kube-system/cilium-config`, give `--cilium-config`. Windows get `probe_blind` while a node has over about half the events that the lowest `bpf.events.default.rateLimit` allows, while trace or drop events are off anywhere, and until the settings have been read. With no access to Kubernetes the agent refuses to start, unless `--cilium-config defaults` declares that those are unchanged. Keep them out of any other `configSources`.
+Cilium can be set to drop events with no report, so the agent also reads its ConfigMap, its `CiliumNodeConfig`s and its DaemonSet, with kubectl's configuration or its pod's account. If the ConfigMap is not `kube-system/cilium-config`, give `--cilium-config`. Windows get `probe_blind` while a node has over about half the events that the lowest `bpf.events.default.rateLimit` allows, while trace or drop events are off anywhere, and until the settings have been read. With no access to Kubernetes the agent refuses to start, unless `--cilium-config none` declares that those are unchanged. Keep them out of any other `configSources`.
 
 In a Cluster Mesh, run one follower for each cluster. Each takes only its own cluster's nodes, so give it Cilium's name for that with `--cilium-cluster`, unless `--cluster` is the same. A call between two clusters counts in the caller's, and is only possible if that has no follower. A request that the callee's layer 7 policy turns down then does not show as failed.

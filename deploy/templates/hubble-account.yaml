@@ -5,7 +5,7 @@ metadata:
   name: leasemap-hubble
   namespace: {{ toJson .Release.Namespace }}
 {{- $config := get .Values.hubble.flags "cilium-config" | default "kube-system/cilium-config" }}
-{{- if ne $config "defaults" }}
+{{- if ne $config "none" }}
 ---
 # For the settings under which Cilium drops events with no report.
 apiVersion: rbac.authorization.k8s.io/v1

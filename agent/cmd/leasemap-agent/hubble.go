@@ -60,7 +60,7 @@ from Kubernetes.`,
 	source.register(cmd)
 	kubeconfig.register(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&configMap, "cilium-config", "kube-system/cilium-config", "the `NAMESPACE/NAME` of Cilium's ConfigMap, or defaults to declare that it drops no events")
+	flags.StringVar(&configMap, "cilium-config", "kube-system/cilium-config", "the `NAMESPACE/NAME` of Cilium's ConfigMap, or none to declare that it drops no events")
 	flags.StringVar(&cfg.Relay.Address, "relay", "", "the `HOST:PORT` of Hubble Relay")
 	flags.StringVar(&cfg.Relay.CAFile, "relay-ca", "", "use TLS to Relay, and trust the CA certificate in this `FILE`")
 	flags.StringVar(&cfg.Relay.ServerName, "relay-name", "", "use TLS to Relay, whose certificate has this `NAME` (default: its host)")
@@ -77,17 +77,17 @@ from Kubernetes.`,
 
 // ciliumSettings returns what reads them, or nil if they are declared to be the defaults.
 func ciliumSettings(kubeconfig *kubeconfigFlags, configMap string) (func(context.Context) (hubble.Settings, error), error) {
-	if configMap == "defaults" {
+	if configMap == "none" {
 		return nil, nil
 	}
 	namespace, name, _ := strings.Cut(configMap, "/")
 	if namespace == "" || name == "" {
-		return nil, fmt.Errorf("--cilium-config %q is neither NAMESPACE/NAME nor defaults", configMap)
+		return nil, fmt.Errorf("--cilium-config %q is neither NAMESPACE/NAME nor none", configMap)
 	}
 	config, err := kubeconfig.load()
 	if err != nil {
 		return nil, fmt.Errorf("%w. Cilium can be set to drop events with no report, so its settings are needed. "+
-			"If no node has a rate limit for events, or has trace or drop events off, say so with --cilium-config defaults", err)
+			"If no node has a rate limit for events, or has trace or drop events off, say so with --cilium-config none", err)
 	}
 	c, err := dynamic.NewForConfig(config)
 	return func(ctx context.Context) (hubble.Settings, error) {

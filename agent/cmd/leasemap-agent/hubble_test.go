@@ -55,9 +55,9 @@ func TestTheChartsFollowerMayReadOnlyCiliumsSettings(t *testing.T) {
 func TestAFollowerThatCannotLearnCiliumsSettingsIsRefused(t *testing.T) {
 	t.Parallel()
 	missing := &kubeconfigFlags{path: filepath.Join(t.TempDir(), "none")}
-	if _, err := ciliumSettings(missing, "kube-system/cilium-config"); err == nil || !strings.Contains(err.Error(), "--cilium-config defaults") {
+	if _, err := ciliumSettings(missing, "kube-system/cilium-config"); err == nil || !strings.Contains(err.Error(), "--cilium-config none") {
 		t.Errorf("with no Kubernetes the error is %v", err)
 	}
-	_, err := ciliumSettings(missing, "defaults")
+	_, err := ciliumSettings(missing, "none")
 	rig.Check(t, err)
 }

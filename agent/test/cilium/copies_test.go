@@ -15,7 +15,7 @@ func TestAnOldCopyOfTheDirectoryIsRefused(t *testing.T) {
 	t.Parallel()
 	program, f, cluster := rig.Build(t, "agent", "leasemap-agent"), startFleet(t, 1, container.Capacity255, ""), rig.StartCluster(t)
 	start := func(dir string) *rig.Process {
-		return rig.Start(t, program, "hubble", "--cilium-config", "defaults", "--to", cluster.To(), "--source", "hubble", "--dir", dir, "--relay", f.Listen)
+		return rig.Start(t, program, "hubble", "--cilium-config", "none", "--to", cluster.To(), "--source", "hubble", "--dir", dir, "--relay", f.Listen)
 	}
 	var last api.BatchName
 	sendFrom := func(dir string) {

@@ -31,7 +31,7 @@ func BenchmarkAgent(b *testing.B) {
 		open(time.Now())
 	}
 	f.awaitNodes(b)
-	agent := rig.Start(b, "env", "GOMAXPROCS=1", program, "hubble", "--cilium-config", "defaults", "--to", cluster.To(), "--dir", b.TempDir(), "--relay", f.Listen)
+	agent := rig.Start(b, "env", "GOMAXPROCS=1", program, "hubble", "--cilium-config", "none", "--to", cluster.To(), "--dir", b.TempDir(), "--relay", f.Listen)
 	began := time.Now()
 	query := client.Query{From: began.Add(warmup).Truncate(window), To: began.Add(warmup + measured).Truncate(window)}
 	playUntil := func(end time.Time) {

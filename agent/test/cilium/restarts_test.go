@@ -235,7 +235,7 @@ func (s *scene) startMap() {
 func (s *scene) play(f fault, certificates string) {
 	t := s.T
 	s.fleet = startFleet(t, 2, f.room, certificates)
-	s.args = []string{"hubble", "--cilium-config", "defaults", "--to", s.cluster.To(), "--dir", t.TempDir(), "--relay", s.Listen, "--patience", f.patience}
+	s.args = []string{"hubble", "--cilium-config", "none", "--to", s.cluster.To(), "--dir", t.TempDir(), "--relay", s.Listen, "--patience", f.patience}
 	if certificates != "" {
 		s.args = append(s.args, tlsFlags(certificates)...)
 	}
@@ -295,7 +295,7 @@ func TestWrongTLSSettingsAreExplainedAndNothingIsFollowed(t *testing.T) {
 		"--relay-cert":         right[:4],
 		"if it uses TLS, give": nil,
 	} {
-		agent := rig.Start(t, program, append([]string{"hubble", "--cilium-config", "defaults", "--to", rig.FreeAddress(t), "--dir", t.TempDir(), "--relay", f.Listen}, flags...)...)
+		agent := rig.Start(t, program, append([]string{"hubble", "--cilium-config", "none", "--to", rig.FreeAddress(t), "--dir", t.TempDir(), "--relay", f.Listen}, flags...)...)
 		rig.Eventually(t, func() error { return rig.Unless(strings.Contains(agent.Output(), want), "want %q", want) })
 		if kill(agent); strings.Contains(agent.Output(), "following Hubble Relay") {
 			t.Errorf("Relay was followed with %q", flags)
@@ -306,7 +306,7 @@ func TestWrongTLSSettingsAreExplainedAndNothingIsFollowed(t *testing.T) {
 func TestANodeWithASlowClockIsNamed(t *testing.T) {
 	t.Parallel()
 	s := &scene{T: t, program: rig.Build(t, "agent", "leasemap-agent"), fleet: startFleet(t, 1, container.Capacity255, "")}
-	s.args = []string{"hubble", "--cilium-config", "defaults", "--to", rig.FreeAddress(t), "--dir", t.TempDir(), "--relay", s.Listen}
+	s.args = []string{"hubble", "--cilium-config", "none", "--to", rig.FreeAddress(t), "--dir", t.TempDir(), "--relay", s.Listen}
 	s.startAgent()
 	rig.Eventually(t, func() error {
 		s.connection(web, 0).open(time.Now().Add(-8 * time.Second))
