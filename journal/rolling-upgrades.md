@@ -58,12 +58,13 @@ The command is `go test ./test/upgrade -v -run RollingThreeNodes -agent PATH`, o
 | `entries` | A cluster that grew from three nodes to five, killed early in a slot move. No group has a snapshot |
 | `snapshots` | The same, killed later in the move. The groups have snapshots, and entries after them |
 | `backup` | A backup archive |
+| `regions` | From 0.6.0 on: two regions, one with snapshots and one with only entries, and a backup. They have ongoing outages of flows and of requests, parked flows, a retired source's tombstone, teams, an expected failure, a spool of requests, and the directories of a log reader and a static source |
 
 The clusters have history files of every span, a lease archive, notices, late batches, windows in every state, a source in every slot, and a probe's spool. From 0.3.0 on they also have failed flows, two networks, ranges, rival claims, readiness, a blind probe, a partly late batch, changed settings and a lifted fence. From 0.5.0 on they have claims in an open epoch, a front, witnesses, an import and an announced probe. From 0.5.1 on they have undirected flows that failed. Each fixture also has a record of what was sent and answered.
 
 On every node, the windows and late flows must equal a recomputation, and the watermarks, notices, holders, sources, settings and watched time must be what the release said. From 0.5.1 on, so must each window's edges and relays, open or not. Repeats must get their verdicts. Then the cluster takes more, makes it all final, is killed, and is checked again.
 
-One generated history of flows, events and claims is also played in three orders to a cluster that is killed, and later restored. Its final windows must equal one recomputation. With `LEASEMAP_OLD` set to release 0.5.1's program, the cluster begins as that, and the kill is an upgrade. `.ci/run upgrade` builds that program from the repository's history, and does so.
+One generated history of flows, events and claims is also played in three orders to a cluster that is killed, and later restored. Its final windows must equal one recomputation. With `LEASEMAP_OLD` set to the last release's program, the cluster begins as that, and the kill is an upgrade. `.ci/run upgrade` builds that program from the repository's history, and does so.
 
 Three nodes, and then two regions, also [roll](../docs/upgrading.md) under load to a stand-in for the next release and back, and are finalized. That takes two minutes:
 

@@ -166,3 +166,12 @@ func (c *cluster) awaitWatermarks(settled, final time.Time) {
 		})
 	}
 }
+
+// raiseVersion finalizes the upgrade to today's program, if it has a later version.
+func (c *cluster) raiseVersion() {
+	c.t.Helper()
+	if must(c.client.Status(c.ctx())).ClusterVersion < todaysVersion {
+		c.eventually(func() error { return c.client.Finalize(c.ctx(), api.Upgrade{ClusterVersion: todaysVersion}) })
+	}
+	c.awaitVersion(todaysVersion)
+}

@@ -19,7 +19,7 @@ import (
 
 var (
 	release = flag.String("release", "", "have a release write its fixtures, under testdata/`VERSION`")
-	program = flag.String("program", "", "with -release: the absolute path of that release's leasemap")
+	program = flag.String("program", "", "with -release: the absolute path of that release's leasemap, which has its leasemap-agent beside it")
 )
 
 // A variant is one way for a cluster to come to its end.
@@ -47,6 +47,7 @@ func TestGenerate(t *testing.T) {
 			v.generate(t)
 		})
 	}
+	t.Run(regionsFixture, generateRegions)
 }
 
 func fixturePath(name string) string { return filepath.Join("testdata", *release, name+fixtureSuffix) }

@@ -28,6 +28,10 @@ type record struct {
 	// Next is a time after every flow and lease event.
 	Next time.Time
 	Said answers
+
+	// Lines has what a region said of its incident, and Peer is the other region's record.
+	Lines []string `json:",omitempty"`
+	Peer  *record  `json:",omitempty"`
 }
 
 type batch struct {

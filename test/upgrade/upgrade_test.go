@@ -25,9 +25,12 @@ func TestWhatReleasesStored(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			dir := t.TempDir()
-			if r := must(unpack(fixture, dir)); filepath.Base(name) == "backup" {
+			switch r := must(unpack(fixture, dir)); filepath.Base(name) {
+			case "backup":
 				restoreBackup(t, dir, r)
-			} else {
+			case regionsFixture:
+				resumeRegions(t, dir, r)
+			default:
 				resumeCluster(t, dir, r)
 			}
 		})

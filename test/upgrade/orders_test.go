@@ -98,8 +98,8 @@ func (s *story) recompute() recompute.Result {
 // A telling sends a story in one order. Its senders keep everything, and can send it again.
 type telling struct {
 	*story
-	c            *cluster
-	adminCommand uint64
+	c     *cluster
+	order uint64
 	// run changes at the restore, after which the flows from resendFrom on are sent again.
 	run        string
 	resendFrom time.Time
@@ -109,7 +109,7 @@ type telling struct {
 
 // arrivesIn reports whether the ith record of a kind, which has a time, is first sent within some steps.
 func (t *telling) arrivesIn(first, last, i int, at time.Time) bool {
-	step := int(at.Sub(t.start)/storyStep) + rand.New(rand.NewPCG(t.adminCommand, uint64(i))).IntN(storyLag+1)
+	step := int(at.Sub(t.start)/storyStep) + rand.New(rand.NewPCG(t.order, uint64(i))).IntN(storyLag+1)
 	return first <= step && step <= last
 }
 
@@ -197,7 +197,7 @@ func (t *telling) play(test *testing.T, rng *rand.Rand) {
 	}
 }
 
-// Each admin command has storyPorts of its own, clear of those of the fixtures.
+// Each order has storyPorts of its own, clear of those of the fixtures.
 const firstStoryPort, storyPorts = 17600, 400
 
 // The cluster begins as the program that $LEASEMAP_OLD names, or else as today's.
@@ -205,16 +205,16 @@ func TestOneHistoryOfFlowsEventsAndClaimsHasTheSameFinalWindowsInAnyOrder(t *tes
 	t.Parallel()
 	s := newStory(rand.New(rand.NewPCG(1, 0)))
 	want := s.recompute()
-	for adminCommand := range uint64(3) {
-		t.Run(fmt.Sprint(adminCommand), func(t *testing.T) {
+	for order := range uint64(3) {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
 			t.Parallel()
-			c := storyCluster(t, cmp.Or(os.Getenv("LEASEMAP_OLD"), today()), firstStoryPort+storyPorts*int(adminCommand))
+			c := storyCluster(t, cmp.Or(os.Getenv("LEASEMAP_OLD"), today()), firstStoryPort+storyPorts*int(order))
 			c.up()
 			for _, name := range []string{"events", "pods", "lines"} {
 				c.check(c.post("/v1/sources", api.SourceChange{Name: name, Kind: api.LeaseSource, Action: api.Declare}, nil))
 			}
-			told := &telling{story: s, c: c, adminCommand: adminCommand, run: "first", epochs: map[string]uint64{}}
-			told.play(t, rand.New(rand.NewPCG(adminCommand, 1)))
+			told := &telling{story: s, c: c, order: order, run: "first", epochs: map[string]uint64{}}
+			told.play(t, rand.New(rand.NewPCG(order, 1)))
 			told.c.awaitWatermarks(s.at(storySteps), s.at(storySteps))
 			for _, addr := range told.c.Addrs() {
 				got := must(want.Compare(told.c.ctx(), told.c.connect(addr)))
