@@ -25,15 +25,7 @@ func runDir(t *testing.T) string {
 	return dir
 }
 
-// summary names the broken promises on its first line, and then has two examples of each.
+// summary names the broken promises.
 func (r report) summary() string {
-	var names, examples []string
-	for _, promise := range slices.Sorted(maps.Keys(r.breaches)) {
-		all := r.breaches[promise]
-		names = append(names, fmt.Sprintf("%s (%d)", promise, len(all)))
-		for _, example := range all[:min(len(all), 2)] {
-			examples = append(examples, fmt.Sprintf("%s: %.400s", promise, strings.Join(strings.Fields(example), " ")))
-		}
-	}
-	return fmt.Sprintf("%v: %s\n%s", errBroken, strings.Join(names, ", "), strings.Join(examples, "\n"))
+	return fmt.Sprintf("%v: %s", errBroken, strings.Join(slices.Sorted(maps.Keys(r.breaches)), ", "))
 }
