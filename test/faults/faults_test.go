@@ -19,7 +19,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	}
 	playAndPlant(t, slices.Concat(plants, verdictPlants), options{
 		plan:          plan{Slack: 3 * time.Second, CloseDelay: 2 * time.Second, Silence: time.Hour, ClockError: 50 * time.Millisecond, Heavy: true, Streamed: 20_000},
-		leastRefusals: 30, serveFlags: "--outage-pause 2s", faultNames: "move-giver,slow-clock,kill,pause,old-disk-alone,empty-disk,damaged-disk,kill-all",
+		leastRefusals: 30, untilFinalOutage: true, serveFlags: "--outage-pause 2s", faultNames: "move-giver,slow-clock,kill,pause,old-disk-alone,empty-disk,damaged-disk,kill-all",
 		shortest: time.Second, longest: 3 * time.Second, patience: 2 * time.Minute,
 	})
 }

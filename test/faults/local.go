@@ -62,6 +62,9 @@ func playLocal(o options) (err error) {
 		t.torment(chosen, end)
 		t.endSilences()
 		t.work.awaitRefusals(o.leastRefusals, o.patience)
+		if o.untilFinalOutage {
+			t.work.awaitFinalOutage(o.patience)
+		}
 	})
 	if finished && (o.Shared || t.exportLeases()) {
 		sequel := t.beginSequel()

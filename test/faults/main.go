@@ -29,6 +29,7 @@ type options struct {
 	loneSilence             time.Duration
 	load, size              int
 	leastRefusals           int64
+	untilFinalOutage        bool
 }
 
 var errBroken = errors.New("promises were broken")

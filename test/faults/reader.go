@@ -63,6 +63,18 @@ func (w *workload) awaitRefusals(answers int64, patience time.Duration) {
 	}
 }
 
+// awaitFinalOutage waits until the quiet backend has had one, and every fresh answer must have it. A short run ends before any.
+func (w *workload) awaitFinalOutage(patience time.Duration) {
+	for end := time.Now().Add(patience); time.Now().Before(end); time.Sleep(readEvery) {
+		e := w.ask(w.anyNode(), question{Path: "outages", Callee: w.virtualIPTarget(firstVirtualIPPort + 1), From: w.Start, To: windowOf(now()).Add(windowLength)})
+		if w.record.add(e); len(finalOutagesOf([]*entry{&e})) > 0 {
+			time.Sleep(freshness)
+			return
+		}
+	}
+	w.record.broken("outage-final", "the quiet backend's first outage was not final %v after the last fault", patience)
+}
+
 // keepVigil asks one node about the present so often that a short lapse shows.
 func (w *workload) keepVigil(ctx context.Context, node string) {
 	for sleep(ctx, vigilEvery) {
