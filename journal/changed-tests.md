@@ -343,3 +343,18 @@ Someone who wrote none of them read each change to an existing test, up to aa926
 | `.ci/run race_faults` | The 124 plants took over 2.5 hours of CPU under the race detector, and once passed the step's 25 minutes at a load of 200. No promise broke | That step plays and checks the same run, but leaves the plants to the step `test`. They only check a finished record again |
 
 Someone who wrote neither change read both, and ran no cluster. `race_faults` is **as strict on the product**: in a scratch test of the same names the parent still ran and failed under that `-skip`, and the step `test` still runs every plant, so all that is lost is the detector's watch over the plants' own code and a second record to plant in. `run` is **weaker on speed, and on passing faults**: it drops unread an answer that is wrongly or briefly stale or partial (the fault test's `undisturbed` still fails on one in a healthy cluster), but it returns only an answer that exited with 0, fails after 90 s, and repeats no change, since only questions exit with 3 and a paused node refuses an order before it acts.
+
+## For a steady CI
+
+Their author wrote this list. No limit, seed or fault was taken out or eased.
+
+| Test | Change | Why | Strictness |
+|---|---|---|---|
+| The fault test's `notices` | For a batch whose clock is 3 s slow, the notice is due only if it has `clock_slow`, or a flow dated over 1 s after its clock, or if four in five of the slow requests within 5 s arrived within 40 ms of the least delay, with no stall | [steady-3](bugs/steady-3.md) | **Narrower** for a batch of the first spell whose flows are all over 2 s old, amid uneven delays. In two runs the notice was still due for all 30 batches of that spell |
+| The fault `slow-clock` | A second spell, in a later window, has `clock_slow` | It makes up for that | Stricter. It adds 5 to 15 s |
+| `TestPromisesHoldThroughFaults` | After the last fault, the workload goes on until the quiet backend has a final outage | [Its plants need one](bugs/short-fault-run.md) | Stricter: none within 2 minutes breaks a promise |
+| The fault test's report | Examples are whole, and the test's own error only names the promises | CI repeats them at its end | The same |
+| `edges` in `test/e2e` | It retries at the same node | [steady-5](bugs/steady-5.md) | Stricter: each node must get there |
+| `hulls-3/claims` and `hulls-3/ports` | A retirement that gets "no answer in time" is sent again, for up to 90 s. Any other error fails | The answer says to, and the scripts are about memory. It took 1.1 s at a load of 70, and had timed out at 150 | **Weaker on speed** |
+| `.ci/run fuzz` | 30,000 inputs, and then as many as should take 8 s | [steady-6](bugs/steady-6.md) | Stricter: no failure is let pass |
+| `.ci/run short_faults` | `go test ./test/faults` left the step `test` for the stage of the other fault tests. All of those plant on four cores | Plants took every core beside running clusters | The same tests, on a quieter machine |

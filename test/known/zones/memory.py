@@ -36,6 +36,13 @@ def dead(nodes):
     return [n.name for n in nodes if n.process.poll() is not None]
 
 
+def retire(node):
+    """A busy node may give no answer in time, and then asks for the same order again."""
+    done = node.cli("sources", "retire", "sched", "--kind", "leases", check=False)
+    assert done.returncode == 0 or "no answer in time" in done.text, done.text
+    return done.returncode == 0
+
+
 def test():
     limited = write("limited", f'#!/bin/sh\nulimit -d {600 << 10}\nexec {LEASEMAP} "$@"\n')
     os.chmod(limited, 0o755)
@@ -63,7 +70,7 @@ def test():
                 return f"leases get {code}"
             if lasting:
                 until("the warning", lambda: any(w["code"] == "lease_memory_full" for w in a.status()["warnings"]))
-                a.cli("sources", "retire", "sched", "--kind", "leases")
+                until("the retirement", lambda: retire(a))
             break
     if MODE == "unprobed":
         a.flows(1, time.time(), *[flow(first + 60 * n + 5, address(0), address(1)) for n in range(rounds - 1)])
