@@ -112,7 +112,7 @@ type Edge struct {
 	Logged
 	// NoBackend is the part of Errors that ended at the middlebox, which had no backend in the callee's upstream.
 	NoBackend int64 `json:"no_backend,omitempty"`
-	// RequestRate is the Requests that are not Sampled a second, over the watched time and any more from the first to the last.
+	// RequestRate is the Requests a second, over the watched time and any more from the first to the last.
 	RequestRate float64 `json:"request_rate,omitempty"`
 	// UnrelayedSince is set if no call has got past the middlebox UnrelayedBy since then, while such calls went on. The caller is hit.
 	UnrelayedSince time.Time `json:"unrelayed_since,omitzero"`

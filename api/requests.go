@@ -36,9 +36,6 @@ type Request struct {
 	Upstream string `json:"upstream,omitempty"`
 	// Sidecar says that the middlebox is part of the client, and Dst is only the address that the client called.
 	Sidecar bool `json:"sidecar,omitempty"`
-	// Sampled says that it is a client's span, and that others may have gone unreported. It is counted as a Sidecar's is, but
-	// is followed past a middlebox, and is left out of any window in which an access log has the same client on its path.
-	Sampled bool `json:"sampled,omitempty"`
 	// Interrupted says that its reply broke off after a good status, and that the log does not show whether the client left or the
 	// backend failed. It is no error, and answers warn of it.
 	Interrupted bool `json:"interrupted,omitempty"`
@@ -85,18 +82,15 @@ func (r *FlowRequest) checkRequests() *Error {
 	return checkRecords(nil, "requests", r.Requests)
 }
 
-// Logged counts the lines of access logs, and the spans, that show a row. It is zero if none does, and then only
+// Logged counts the lines of access logs that show a row. It is zero if no log does, and then only
 // the row's connections are seen, and not its errors.
 type Logged struct {
 	Requests int64 `json:"requests,omitempty"`
 	// Errors is the part of Requests that had a status of 500 or more, or no reply.
 	Errors int64 `json:"errors,omitempty"`
-	// Sampled is the part that are spans. Those may be only some of the calls,
-	// so they are in no rate, and show no call to be absent. Edges, relays and their sums have it.
-	Sampled int64 `json:"sampled,omitempty"`
 }
 
 // Plus returns the sum of l and m.
 func (l Logged) Plus(m Logged) Logged {
-	return Logged{l.Requests + m.Requests, l.Errors + m.Errors, l.Sampled + m.Sampled}
+	return Logged{l.Requests + m.Requests, l.Errors + m.Errors}
 }

@@ -26,8 +26,6 @@ secrets:
   leases: leasemap-leases
   # flows.token.
   hubble: leasemap-hubble
-  # flows.token, and any files that the flags of otlp name.
-  otlp: leasemap-otlp
   # flows.token, in the host namespace, for the probes and log readers.
   probe: leasemap-probe
   # signin.key and client.secret.
@@ -136,18 +134,6 @@ hubble:
   resources:
     requests: { cpu: 500m, memory: 256Mi }
     limits: { memory: 2Gi }
-
-# Takes OpenTelemetry traces at the Service leasemap-otlp, on ports 4317 and 4318.
-otlp:
-  enabled: false
-  # Any pod that reaches it can make up requests, unless this has export-token: "@/credentials/export.token".
-  # Add direct: true if programs export straight to it, and not through a Collector.
-  flags: {}
-  env: [{ name: GOMEMLIMIT, value: 1200MiB }]
-  storage: { size: 2Gi, class: "" }
-  resources:
-    requests: { cpu: 200m, memory: 256Mi }
-    limits: { memory: 1500Mi }
 
 # Readers of access logs, by name. Each runs on the machines of its nodeSelector. Those must all have the
 # proxy, since a reader that finds no file puts a notice on its windows. For example:

@@ -1,5 +1,7 @@
 # Counting each span once, and never as a volume
 
+This feature is [set aside](set-aside.md).
+
 ## The problem
 
 In the shop, direct callers stayed green while every reply was a 500, since only a proxy's log showed a status. Client spans show it too, but differ from lines.

@@ -89,7 +89,7 @@ func TestBatchesKeepEveryFieldOfEveryRequest(t *testing.T) {
 	requests := []Request{
 		{Time: 9, Src: Addr4(1), Dst: Addr4(2), SrcPort: 3, DstPort: 4, Backend: Addr{5, 6, 7, 8}, BackendPort: 9, Status: 503, Upstream: 1 << 31, Duration: 3600e9, Precision: 60e9},
 		{Time: 10, Src: Addr4(1), Dst: Addr4(2), Backend: Addr4(3), Interrupted: true, Stalled: true, SilentSeconds: 1 << 20},
-		{Time: 5, Src: Addr4(3), Dst: Addr4(2), DstPort: 80, Precision: 1e6, Sidecar: true, Sampled: true},
+		{Time: 5, Src: Addr4(3), Dst: Addr4(2), DstPort: 80, Precision: 1e6, Sidecar: true},
 	}
 	b, err := Parse(new(Encoder).AppendLog(nil, Header{Source: "p", Run: "r", Seq: 1, Scope: east}, requests))
 	if got := b.AppendRequests(nil); err != nil || !slices.Equal(got, []Request{requests[2], requests[0], requests[1]}) {
@@ -103,7 +103,7 @@ func TestBatchesKeepEveryFieldOfEveryRequest(t *testing.T) {
 			t.Errorf("%+v came back from JSON's form as %+v", r, again)
 		}
 	}
-	for _, bad := range []Request{{Duration: -1}, {Precision: -1}, {Duration: 1 << 62}, {Status: 1 << 15}} {
+	for _, bad := range []Request{{Duration: -1}, {Precision: -1}, {Duration: 1 << 62}, {Status: 1 << 13}} {
 		if b, err := Parse(new(Encoder).AppendLog(nil, Header{Source: "p", Run: "r", Seq: 1}, append(requests, bad))); err != nil || new(Columns).Check(&b) == nil {
 			t.Errorf("%+v is not refused: %v", bad, err)
 		}

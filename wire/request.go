@@ -25,7 +25,7 @@ type Request struct {
 	Status      uint16
 	// Upstream is from UpstreamID.
 	Upstream             uint32
-	Sidecar, Sampled     bool
+	Sidecar              bool
 	Interrupted, Stalled bool
 	SilentSeconds        uint32
 	// Duration and Precision are in nanoseconds, as Time is.
@@ -55,7 +55,7 @@ func UpstreamID(name []byte) uint32 {
 func RequestFrom(r api.Request) Request {
 	converted := Request{
 		Time: r.Time.UnixNano(), Src: AddrFrom(r.Src.Addr()), Dst: AddrFrom(r.Dst.Addr()), SrcPort: r.Src.Port(), DstPort: r.Dst.Port(),
-		Status: r.Status, Upstream: UpstreamID([]byte(r.Upstream)), Sidecar: r.Sidecar, Sampled: r.Sampled,
+		Status: r.Status, Upstream: UpstreamID([]byte(r.Upstream)), Sidecar: r.Sidecar,
 		Interrupted: r.Interrupted, Stalled: r.Stalled, SilentSeconds: r.SilentSeconds,
 		Duration: int64(math.Round(r.Seconds * 1e9)), Precision: int64(math.Round(r.PrecisionSeconds * 1e9)),
 	}
@@ -69,7 +69,7 @@ func RequestFrom(r api.Request) Request {
 func (r Request) API() api.Request {
 	converted := api.Request{
 		Time: timeFrom(r.Time), Src: netip.AddrPortFrom(r.Src.Netip(), r.SrcPort), Dst: netip.AddrPortFrom(r.Dst.Netip(), r.DstPort),
-		Status: r.Status, Sidecar: r.Sidecar, Sampled: r.Sampled,
+		Status: r.Status, Sidecar: r.Sidecar,
 		Interrupted: r.Interrupted, Stalled: r.Stalled, SilentSeconds: r.SilentSeconds,
 		Seconds: time.Duration(r.Duration).Seconds(), PrecisionSeconds: time.Duration(r.Precision).Seconds(),
 	}
@@ -95,7 +95,7 @@ const (
 	silentSeconds
 	requestColumns
 
-	sidecarBit, sampledBit, interruptedBit, stalledBit = 1 << 10, 1 << 11, 1 << 13, 1 << 14
+	sidecarBit, interruptedBit, stalledBit = 1 << 10, 1 << 11, 1 << 12
 )
 
 // AppendLog appends a batch of requests to dst. They may be in any order, and are left so.
@@ -116,7 +116,7 @@ func (e *Encoder) AppendLog(dst []byte, h Header, requests []Request) []byte {
 		e.sorted[i] = Flow{Time: r.Time, Src: r.Src, Dst: r.Dst, SrcPort: r.SrcPort, DstPort: r.DstPort}
 		d[backendWords][i], d[backendWords+1][i], d[backendWords+2][i], d[backendWords+3][i] = r.Backend[0], r.Backend[1], r.Backend[2], r.Backend[3]
 		d[backendPort][i], d[upstream][i], d[silentSeconds][i] = uint32(r.BackendPort), r.Upstream, r.SilentSeconds
-		d[status][i] = uint32(r.Status) | markIf(r.Sidecar, sidecarBit) | markIf(r.Sampled, sampledBit) |
+		d[status][i] = uint32(r.Status) | markIf(r.Sidecar, sidecarBit) |
 			markIf(r.Interrupted, interruptedBit) | markIf(r.Stalled, stalledBit)
 		d[durationLow][i], d[durationHigh][i] = uint32(r.Duration), uint32(r.Duration>>32)
 		d[precisionLow][i], d[precisionHigh][i] = uint32(r.Precision), uint32(r.Precision>>32)
@@ -155,7 +155,7 @@ func (c *Columns) AppendRequests(dst []Request) []Request {
 		dst = append(dst, Request{
 			Time: t, Src: srcs[i], Dst: dsts[i], SrcPort: uint16(srcPorts[i]), DstPort: uint16(dstPorts[i]),
 			Backend: d.Backends[i], BackendPort: uint16(d.BackendPorts[i]), Status: d.Status(i), Upstream: d.Upstreams[i], Sidecar: d.Sidecar(i),
-			Sampled: d.Sampled(i), Duration: d.Duration(i), Precision: d.Precision(i),
+			Duration: d.Duration(i), Precision: d.Precision(i),
 			Interrupted: d.Interrupted(i), Stalled: d.Stalled(i), SilentSeconds: d.SilentSeconds(i),
 		})
 	}
@@ -174,9 +174,6 @@ func (d *Details) Status(i int) uint16 { return uint16(d.columns[status][i] % si
 
 // Sidecar reports whether a sidecar logged the i'th request.
 func (d *Details) Sidecar(i int) bool { return d.columns[status][i]&sidecarBit != 0 }
-
-// Sampled reports whether the i'th request is a span.
-func (d *Details) Sampled(i int) bool { return d.columns[status][i]&sampledBit != 0 }
 
 // Interrupted reports whether the i'th request is marked so.
 func (d *Details) Interrupted(i int) bool { return d.columns[status][i]&interruptedBit != 0 }

@@ -3,11 +3,9 @@
   (dict "name" "leases" "command" "kubernetes" "role" "leases" "secret" .Values.secrets.leases "enabled" .Values.leases.enabled)
   (dict "name" "leases" "command" "kubernetes" "role" "leases" "secret" .Values.secrets.leases "enabled" (and .Values.leases.enabled .Values.leases.standby) "standby" true)
   (dict "name" "static" "command" "static" "role" "leases" "secret" .Values.secrets.leases "enabled" .Values.static.file)
-  (dict "name" "hubble" "command" "hubble" "role" "flows" "secret" .Values.secrets.hubble "enabled" .Values.hubble.enabled)
-  (dict "name" "otlp" "command" "otlp" "role" "flows" "secret" .Values.secrets.otlp "enabled" .Values.otlp.enabled) }}
+  (dict "name" "hubble" "command" "hubble" "role" "flows" "secret" .Values.secrets.hubble "enabled" .Values.hubble.enabled) }}
 {{- if .enabled }}
 {{- $part := get $.Values .name }}
-{{- $account := has .name (list "leases" "hubble") }}
 {{- $name := printf "leasemap-%s%s" .name (ternary "-standby" "" (hasKey . "standby")) }}
 ---
 # Remembers what was sent, so that a restart counts nothing twice, and releases what has ended meanwhile.
@@ -29,7 +27,7 @@ spec:
   replicas: 1
   strategy: { type: Recreate }
   {{- include "leasemap.pod" (dict "root" $ "name" $name "part" $part) | nindent 2 }}
-      {{- if $account }}
+      {{- if ne .name "static" }}
       serviceAccountName: leasemap-{{ .name }}
       {{- end }}
       {{- if $part.standby }}
@@ -43,9 +41,6 @@ spec:
             - {{ .command }}
             - --dir=/data/{{ .name }}
             - --health=:7402
-            {{- if eq .name "otlp" }}
-            - --listen=:4317,:4318
-            {{- end }}
             {{- include "leasemap.sourceFlags" (dict "root" $ "role" .role) | nindent 12 }}
             {{- if $part.standby }}
             {{- include "leasemap.flags" (dict "turn" (printf "%s/leasemap-leases" $.Release.Namespace) "standby" .standby) | indent 12 }}
@@ -59,36 +54,22 @@ spec:
           volumeMounts:
             - { name: data, mountPath: /data }
             - { name: credentials, mountPath: /credentials, readOnly: true }
-            {{- if $account }}
+            {{- if ne .name "static" }}
             {{- include "leasemap.accountMount" . | nindent 12 }}
-            {{- else if eq .name "static" }}
+            {{- else }}
             - { name: static, mountPath: /static, readOnly: true }
             {{- end }}
       volumes:
         - name: data
           persistentVolumeClaim: { claimName: {{ $name }} }
         {{- include "leasemap.credentials" (dict "root" $ "secret" .secret) | nindent 8 }}
-        {{- if $account }}
+        {{- if ne .name "static" }}
         {{- include "leasemap.account" . | nindent 8 }}
-        {{- else if eq .name "static" }}
+        {{- else }}
         - name: static
           configMap: { name: leasemap-static }
         {{- end }}
 {{- end }}
-{{- end }}
-{{- if .Values.otlp.enabled }}
----
-apiVersion: v1
-kind: Service
-metadata:
-  name: leasemap-otlp
-  namespace: {{ toJson .Release.Namespace }}
-spec:
-  selector:
-    app.kubernetes.io/name: leasemap-otlp
-  ports:
-    - { name: grpc, port: 4317, appProtocol: grpc }
-    - { name: http, port: 4318 }
 {{- end }}
 {{- with .Values.static.file }}
 ---

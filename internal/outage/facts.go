@@ -21,7 +21,6 @@ func (j *judging) noteFacts(o *open) {
 	}
 	if o.Kind == Errors {
 		j.noteDeclined(o, members)
-		j.noteSpans(o)
 	}
 	last := o.Cells[len(o.Cells)-1]
 	if last.At == j.w.At && last.Bad > 0 || o.Last == 0 {
@@ -43,39 +42,9 @@ func (j *judging) noteFacts(o *open) {
 		}
 	}
 	o.Sure = o.Sure || j.w.Finality != Open || o.Last >= o.Found+overdue || j.kind > Refused || o.Dark || 2*recentBad(members) >= o.Recent
-	if !o.Recovering {
-		o.Grave = !o.Fresh && o.undiluted(Count{o.Recent, recentBad(members)}).pagingShare(o.Grave) >= criticalShare
+	if bad := recentBad(members); !o.Recovering {
+		o.Grave = !o.Fresh && (Count{max(o.Recent, bad), bad}).pagingShare(o.Grave) >= criticalShare
 	}
-}
-
-// noteSpans follows the windows in which an outage has bad calls.
-func (j *judging) noteSpans(o *open) {
-	var all, spans Count
-	for i := range j.signal.Rows {
-		r := &j.signal.Rows[i]
-		c := Count{Calls: r.Calls}
-		if p := find(j.Paths, r.Path); p != nil && p.Outage == o.ID {
-			c.Bad = r.Bad
-		}
-		if all = all.plus(c); r.Sampled {
-			spans = spans.plus(c)
-		}
-	}
-	if all.Bad == 0 {
-		return
-	}
-	if o.Spans.Calls > stretchCalls {
-		o.Requests, o.Spans = o.Requests.halved(), o.Spans.halved()
-	}
-	o.Requests, o.Spans, o.Undiluted = o.Requests.plus(all), o.Spans.plus(spans), 0
-	if share := o.Spans.pagingShare(false); share > o.Requests.share() && favours(o.Spans, o.Spans.share(), o.Requests.share()) >= strong {
-		o.Undiluted = float32(share / o.Requests.share())
-	}
-}
-
-// undiluted returns some of an outage's calls without the good lines that make it seem milder than its spans do.
-func (o *Outage) undiluted(c Count) Count {
-	return Count{max(c.Bad, int64(float64(c.Calls)/float64(max(o.Undiluted, 1)))), c.Bad}
 }
 
 // noteDeclined excuses the errors of a middlebox that serves other callers, and has turned away only a surplus of lesser ones' calls, as a rate limit does.

@@ -36,8 +36,6 @@ type open struct {
 	Ports []uint16
 	// Sure means that a settled or overdue window has shown it, or that most calls fail, which no redeploy brings about.
 	Sure bool
-	// Requests has the service's latest, with its members' bad ones, and Spans those of them that are sampled.
-	Requests, Spans Count `cbor:",omitzero"`
 	// Last is the latest window with a bad call, and After the detector's total at its end.
 	Last  hop.Window
 	After Count

@@ -63,8 +63,6 @@ type Outage struct {
 	Count
 	// Recent is how many calls the service had in the outage's latest watched stretch.
 	Recent int64
-	// Undiluted is how many times its share of the service's spans is that of all the requests, if that is more. A span may stand for any number of calls.
-	Undiluted float32 `cbor:",omitempty"`
 	// Released means that some of the calls went to addresses that the service last held, and
 	// Unready that it had no ready workload at some time.
 	Released, Unready bool

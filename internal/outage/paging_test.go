@@ -53,51 +53,6 @@ func TestARedeployThatHasEndedDoesNotPageThoughItsWindowsNeverSettle(t *testing.
 	}
 }
 
-// A span may stand for any number of calls, so a share of the spans that would page may be one of all calls.
-func TestLinesDoNotDiluteTheErrorsOfSpans(t *testing.T) {
-	for seed := range uint64(20) {
-		for _, c := range []struct {
-			sampled bool
-			// Another traced caller has so many good calls in a window.
-			others float64
-			pages  bool
-		}{{true, 10, true}, {true, 600, false}, {false, 10, false}} {
-			random, s := rand.New(rand.NewPCG(seed, 2)), new(scene)
-			play := func(windows int, share float64) {
-				for range windows {
-					rows := []outage.Row{drawn(random, "cart", 10, share), drawn(random, "mail", c.others, 0.005), drawn(random, "web", 900, 0.005)}
-					rows[0].Sampled, rows[1].Sampled = c.sampled, c.sampled
-					s.repeat(1, outage.Window{Errors: outage.Signal{Rows: rows}})
-				}
-			}
-			play(30, 0)
-			play(12, 1)
-			if all := s.ranked("db"); len(all) != 1 || len(paging(all)) > 0 != c.pages {
-				t.Fatalf("seed %d, %+v: the outages are %+v", seed, c, all)
-			}
-			play(8, 0)
-			ended := []outage.Ranked{{Record: outage.Record{Outage: s.ended[0]}}}
-			if paging(ended); ended[0].Critical != c.pages {
-				t.Fatalf("seed %d, %+v: it ended as %+v", seed, c, ended)
-			}
-		}
-	}
-}
-
-func TestAFewSpansDoNotMakeAMildOutagePageByChance(t *testing.T) {
-	for seed := range uint64(20) {
-		random, s := rand.New(rand.NewPCG(seed, 4)), new(scene)
-		for n := range 150 {
-			share := 0.03 * float64(min(n/50, 1))
-			rows := []outage.Row{drawn(random, "cart", 3, share), drawn(random, "web", 900, share)}
-			rows[0].Sampled = true
-			if all := s.repeat(1, outage.Window{Errors: outage.Signal{Rows: rows}}).ranked("db"); len(paging(all)) > 0 || n > 55 && len(all) == 0 {
-				t.Fatalf("seed %d, window %d: the outages are %+v", seed, n, all)
-			}
-		}
-	}
-}
-
 // A limit turns away only the calls beyond it. So the truth is a page if a caller gets less than it did, or was the main one.
 func TestAMiddleboxIsExcusedOnlyForTurningAwayASurplus(t *testing.T) {
 	// A client makes so many calls in a window before the errors, and then so many, of which a share are turned away.

@@ -98,7 +98,7 @@ func (r *Ranked) shares(expected func(string, Victim) bool) (bad, exempt float64
 		}
 	}
 	all := Count{max(calls, counted.Bad, 1), counted.Bad}
-	return r.undiluted(all).pagingShare(r.Grave && left.Bad == 0), float64(left.Calls) / float64(all.Calls)
+	return all.pagingShare(r.Grave && left.Bad == 0), float64(left.Calls) / float64(all.Calls)
 }
 
 // pagingShare is the share that pages. A few calls must have it beyond chance, and an outage

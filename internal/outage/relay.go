@@ -123,7 +123,7 @@ func (j *judging) relaysAgain(p *path, c cell) *relay {
 // loggedBy returns the service's requests of this window that a middlebox was the last to pass on.
 func (j *judging) loggedBy(middlebox string) (logged Count) {
 	for i := range j.w.Errors.Rows {
-		if r := &j.w.Errors.Rows[i]; r.lastVia() == middlebox && !r.Sampled {
+		if r := &j.w.Errors.Rows[i]; r.lastVia() == middlebox {
 			logged = logged.plus(r.Count)
 		}
 	}

@@ -57,8 +57,6 @@ type Row struct {
 	Port uint16
 	// Released means that the calls went to addresses with no owner, which this service held last.
 	Released bool
-	// Sampled means that the calls are spans, and so show nothing of those that went unreported.
-	Sampled bool
 	// RejectedAt is the virtual IP or proxy at which the bad calls failed, if they did not get as far as the service.
 	RejectedAt string
 	// Upstream stands for the one in which that proxy found no backend, if its log shows that.

@@ -47,8 +47,7 @@ func (r *reading) useLogs(l *logs, own *reading) {
 	l.unserved = mergeEdges(nil, collect(l.parts, func(p *shard.Part) []shard.Edge { return p.Unserved }))
 	l.graded = mergeEdges(nil, collect(l.parts, func(p *shard.Part) []shard.Edge { return p.Graded }))
 	if l.carriers = carriersOf(l.edges); r.question.Kind == shard.Graph {
-		lines := l.withoutSpans(l.edges)
-		l.clients, l.passed = r.clientsOf(lines), sumPassed(lines)
+		l.clients, l.passed = r.clientsOf(l.edges), sumPassed(l.edges)
 	}
 	r.logs, r.late = l, append(r.late, own.allLateCallers()...)
 }
@@ -111,33 +110,24 @@ func uncountedCopy(rows []shard.Edge) []shard.Edge {
 	return rows
 }
 
-// requests returns r as a reading of its logs, without spans. The time from their first line to their last counts as watched.
+// requests returns r as a reading of its logs. The time from their first line to their last counts as watched.
 func (r *reading) requests() *reading {
 	own := &reading{plan: r.plan, asOf: r.asOf, missing: r.missing, comparable: r.comparable}
-	own.question.Kind, own.question.Records, own.question.Unsampled, own.ending = shard.Edges, collapse.Requests, true, nil
-	if r.logs.empty() {
-		return own
-	}
-	parts := slices.Clone(r.logs.parts)
-	for i := range parts {
-		parts[i].Edges, parts[i].Through, parts[i].Relays = nil, nil, nil
-	}
-	all := &parts[0]
-	if all.Edges, all.Relays = r.logs.withoutSpans(r.logs.edges), r.logs.withoutSpans(r.logs.relays); len(all.Edges)+len(all.Relays) > 0 {
-		lines, view := sumRows(all.Edges), *r.view
-		lines.Add(sumRows(all.Relays))
+	own.question.Kind, own.question.Records, own.ending = shard.Edges, collapse.Requests, nil
+	if !r.logs.empty() {
+		lines, view := sumRows(r.logs.edges), *r.view
+		lines.Add(sumRows(r.logs.relays))
 		view.WatchedSpans = slices.Clone(view.WatchedSpans).With(progress.Span{From: lines.First.Start(), To: lines.Last.End()})
-		own.parts, own.view = parts, &view
+		own.parts, own.view = r.logs.parts, &view
 	}
 	return own
 }
 
-// requestRate returns the average of an edge's requests over the range, without spans. A log may reach into time that no probe watched.
-func (r *reading) requestRate(e *shard.Edge, c shard.Counts) float64 {
+// requestRate returns the average of some requests over the range. A log may reach into time that no probe watched.
+func (r *reading) requestRate(c shard.Counts) float64 {
 	if c.Flows == 0 {
 		return 0
 	}
-	c = r.logs.lines(e, c)
 	q := &r.question
 	own := time.Duration(min(c.Last.End(), r.reach()) - c.First.Start()).Seconds()
 	return float64(c.Flows) / max(1, r.watchedSeconds(q.From, c.First)+own+r.watchedSeconds(c.Last+1, q.To))
@@ -151,10 +141,10 @@ func (r *reading) describeRequests(row *api.Edge, e *shard.Edge, end *ending) {
 	}
 	seen := c.Total
 	seen.Add(&e.Total)
-	row.Logged, row.FirstSeen, row.LastSeen = r.logs.logged(e, c), seen.First.Start().UTC(), seen.Last.End().UTC()
+	row.Logged, row.FirstSeen, row.LastSeen = loggedOf(c.Count), seen.First.Start().UTC(), seen.Last.End().UTC()
 	row.ParkedRequests = c.Parked
-	row.NoBackend, row.RequestRate = countsOn(r.logs.unserved, e).Flows, r.requestRate(e, c)
-	if end != nil && row.Sampled == 0 {
+	row.NoBackend, row.RequestRate = countsOn(r.logs.unserved, e).Flows, r.requestRate(c)
+	if end != nil {
 		logged := *e
 		logged.Counts = c
 		row.LatestRequests = end.requests.ofEdge(&logged)
@@ -413,7 +403,7 @@ func (w *warnings) ofInterrupted(r *reading) {
 	var replies int64
 	var callees []string
 	for _, e := range r.logs.graded {
-		if e.Target.Grade()&^hop.Sampled == hop.Interrupted && e.Flows > 0 {
+		if e.Target.Grade() == hop.Interrupted && e.Flows > 0 {
 			replies, callees = replies+e.Flows, append(callees, r.names.Name(e.Pair.Callee()))
 		}
 	}

@@ -139,3 +139,8 @@ func TestCallsToAnOldAddressPageThoughAnotherServiceHoldsIt(t *testing.T) {
 		}
 	}
 }
+
+func (s *shop) outages() []api.Outage {
+	f := query.OutageFilter{Filter: query.Filter{Range: query.Range{From: s.Now().Add(-time.Hour), To: s.Now()}}}
+	return answer(s.cluster, func(e *query.Engine, done func(*api.OutagesAnswer, *api.Error)) { e.Outages(f, done) }).Outages
+}

@@ -121,7 +121,7 @@ func TestABreakdownOfRequestsNamesTheCanary(t *testing.T) {
 	for _, share := range slices.Concat(b.Callers, b.Callees) {
 		got = append(got, fmt.Sprint(share.Key, share.Logged, share.Flows))
 	}
-	if want := []string{"{300 60 0} 0", "{240 0 0} 0", "v2{60 60 0} 0"}; !slices.Equal(got, want) || b.Requests != 300 || b.EdgeRequests != 300 || b.Flows+b.EdgeFlows > 0 {
+	if want := []string{"{300 60} 0", "{240 0} 0", "v2{60 60} 0"}; !slices.Equal(got, want) || b.Requests != 300 || b.EdgeRequests != 300 || b.Flows+b.EdgeFlows > 0 {
 		t.Errorf("the shares are %q, want %q, in %+v", got, want, b)
 	}
 }
@@ -174,7 +174,7 @@ func TestErrorsThatFoundNoBackendAreOnTheEdgeToTheLastOne(t *testing.T) {
 	}
 	s.Run(80 * time.Second)
 	during := s.lastMinute()
-	toCheckout, toIngress := []string{"mobile[ingress]checkout {300 300 0 0} 300 true", "web[ingress]checkout {300 300 0 0} 300 true"}, "web[]ingress {300 300 0} 0 true"
+	toCheckout, toIngress := []string{"mobile[ingress]checkout {300 300} 300 true", "web[ingress]checkout {300 300} 300 true"}, "web[]ingress {300 300} 0 true"
 	s.wantErrors(query.Filter{Range: during, Callee: "checkout"}, toCheckout...)
 	s.wantErrors(query.Filter{Range: during, Callee: "catalog"})
 	s.wantErrors(query.Filter{Range: during, Callee: "ingress"}, toCheckout[0], toIngress, toCheckout[1])
@@ -192,5 +192,5 @@ func TestErrorsOfAnUpstreamOfSeveralServicesStayAtTheMiddlebox(t *testing.T) {
 	s.Run(10 * time.Second)
 	s.serve = func(r *api.Request) { r.Backend, r.Status = netip.AddrPort{}, 503 }
 	s.Run(80 * time.Second)
-	s.wantErrors(query.Filter{Range: s.lastMinute()}, "mobile[]ingress {300 300 0} 0 true", "web[]ingress {300 300 0} 0 true")
+	s.wantErrors(query.Filter{Range: s.lastMinute()}, "mobile[]ingress {300 300} 0 true", "web[]ingress {300 300} 0 true")
 }

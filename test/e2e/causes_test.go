@@ -103,18 +103,18 @@ func TestALostMachineOfOneRegionPagesOnceAndACanaryByItself(t *testing.T) {
 	old := api.Event{Kind: api.Acquire, Time: s.start, Address: east.ip(120), Workload: "old", Service: "pay", Version: "v1"}
 	canary := api.Event{Kind: api.Acquire, Time: s.at(190), Address: east.ip(121), Workload: "new", Service: "pay", Version: "v2"}
 	s.events[east] = append(s.events[east], old, canary)
-	var spans []api.Request
+	var lines []api.Request
 	for i := range 3000 {
 		to, status := old.Address, uint16(200)
 		if i >= 2000 && i%4 == 0 {
 			to, status = canary.Address, 500
 		}
 		dst := netip.AddrPortFrom(to, 80)
-		spans = append(spans, api.Request{Time: s.at(1 + i/10), Src: netip.AddrPortFrom(east.host("web"), 0), Dst: dst, Backend: dst, Status: status, Sampled: true})
+		lines = append(lines, api.Request{Time: s.at(1 + i/10), Src: netip.AddrPortFrom(east.host("web"), 0), Dst: dst, Backend: dst, Status: status, Sidecar: true})
 	}
-	ok[api.FlowResponse](east.cluster, "/v1/flows", api.FlowRequest{Source: "spans", Run: "1", Seq: 1, Requests: spans[:2990], CompleteBefore: s.at(1)})
-	s.send(300, all...) // Until the spans are complete too, no window can close without these flows.
-	ok[api.FlowResponse](east.cluster, "/v1/flows", api.FlowRequest{Source: "spans", Run: "1", CompleteBefore: s.at(300)})
+	ok[api.FlowResponse](east.cluster, "/v1/flows", api.FlowRequest{Source: "lines", Run: "1", Seq: 1, Requests: lines[:2990], CompleteBefore: s.at(1)})
+	s.send(300, all...) // Until the lines are complete too, no window can close without these flows.
+	ok[api.FlowResponse](east.cluster, "/v1/flows", api.FlowRequest{Source: "lines", Run: "1", CompleteBefore: s.at(300)})
 
 	for _, r := range all {
 		r.finalEdges(during(s.start, s.at(300)))

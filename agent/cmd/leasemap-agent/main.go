@@ -12,6 +12,6 @@ var version string
 
 func main() {
 	root := &cobra.Command{Use: "leasemap-agent", Short: "Feed a leasemap cluster with a real fleet's leases and connections"}
-	root.AddCommand(newKubernetesCommand(), newStaticCommand(), newGuardCommand(), newZoneCommand(), newProbeCommand(), newLogsCommand(), newHubbleCommand(), newOTLPCommand())
+	root.AddCommand(newKubernetesCommand(), newStaticCommand(), newGuardCommand(), newZoneCommand(), newProbeCommand(), newLogsCommand(), newHubbleCommand())
 	cli.Main(root, version)
 }

@@ -44,8 +44,6 @@ type shop struct {
 	named    bool
 	// status is what checkout answers, or 0 if it hangs.
 	status atomic.Int32
-	// tracer is nil unless the callers are traced.
-	tracer *tracer
 }
 
 func (s *shop) host(i int) string { return fmt.Sprintf("10.%d.0.%d", s.number, i+1) }
@@ -57,11 +55,9 @@ func (s *shop) ip(name string) string {
 // build makes the shop's machines, and returns their static leases.
 func (s *shop) build() (leases string) {
 	for i, lease := range shopHosts {
-		name := strings.Fields(lease)[0]
-		if i == spareHost {
-			name = "spare"
+		if m := s.router.Guest(s.host(i)); i != spareHost {
+			s.machines[strings.Fields(lease)[0]] = m
 		}
-		s.machines[name] = s.router.Guest(s.host(i))
 		leases += fmt.Sprintf("%s %s/%s\n", s.host(i), s.fault, lease)
 	}
 	return leases
@@ -70,7 +66,7 @@ func (s *shop) build() (leases string) {
 func (s *shop) serve(name string, handle http.HandlerFunc) *http.Server {
 	server := &http.Server{ReadTimeout: time.Hour, Handler: handle}
 	rig.Check(s.t, netns.Do(s.machines[name].Path, func() error {
-		l, err := (&net.ListenConfig{KeepAlive: -1}).Listen(s.t.Context(), "tcp", ":8080")
+		l, err := (&net.ListenConfig{KeepAlive: -1}).Listen(s.t.Context(), "tcp", s.ip(name)+":8080")
 		if err == nil {
 			go func() { _ = server.Serve(l) }()
 		}
@@ -86,17 +82,13 @@ func (s *shop) configure(text string) string {
 	return path
 }
 
-func (s *shop) haproxyConfig(port string, servers ...string) string {
+// startHAProxy starts one that listens on a port of a machine.
+func (s *shop) startHAProxy(machine, port string, servers ...string) *rig.Process {
 	text := "global\nnbthread 1\ndefaults\nmode http\nretries 0\ntimeout connect 5s\ntimeout client 30s\ntimeout server 30s\nlisten in\nbind :" + port + "\n"
 	for i, server := range servers {
 		text += fmt.Sprintf("server s%d %s\n", i, server)
 	}
-	return text
-}
-
-// startHAProxy starts one that listens on a port of a machine.
-func (s *shop) startHAProxy(machine, port string, servers ...string) *rig.Process {
-	return s.machines[machine].Start("haproxy", "-n", "100", "-f", s.configure(s.haproxyConfig(port, servers...)))
+	return s.machines[machine].Start("haproxy", "-n", "100", "-f", s.configure(text))
 }
 
 func (s *shop) open() {
@@ -145,20 +137,12 @@ func (s *shop) call(name, url string) {
 			return conn, err
 		},
 	}}
-	get := func() {
-		start := time.Now()
-		response, err := c.Get("http://" + url) //nolint:noctx // The client has a timeout.
-		if err == nil {
-			_ = response.Body.Close()
-		}
-		if s.tracer != nil {
-			s.tracer.record(s.ip(name), url, start, response)
-		}
-	}
 	go func() {
 		defer c.CloseIdleConnections()
 		for ; s.t.Context().Err() == nil; time.Sleep(time.Second / 5) {
-			get()
+			if response, err := c.Get("http://" + url); err == nil { //nolint:noctx // The client has a timeout.
+				_ = response.Body.Close()
+			}
 		}
 	}()
 }

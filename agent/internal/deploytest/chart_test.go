@@ -48,7 +48,7 @@ func podsOf(t *testing.T, objects rig.Objects) map[string]corev1.PodSpec {
 func TestChartGivesOnlyFlagsThatExist(t *testing.T) {
 	t.Parallel()
 	pods := podsOf(t, rig.Chart(t, everything))
-	if len(pods) != 11 {
+	if len(pods) != 10 {
 		t.Errorf("the chart has %d workloads", len(pods))
 	}
 	built := map[string]string{}

@@ -45,7 +45,6 @@ func TestChartRunsARegionInThreeZonesWithCertManagersSecret(t *testing.T) {
 	s.giveTokens("maps", "leasemap-guard", "read")
 	s.giveTokens("maps", "leasemap-leases", "leases")
 	s.giveTokens("maps", "leasemap-hubble", "flows")
-	s.giveTokens("maps", "leasemap-otlp", "flows")
 	s.giveTokens("maps-probe", "leasemap-probe", "flows")
 	s.create(`{apiVersion: v1, kind: Secret, metadata: {name: leasemap-signin, namespace: maps}, stringData: {client.secret: secret, signin.key: %s}}`, strings.Repeat("ab", 32))
 	s.giveTokens("maps", "leasemap-backup", "backup")

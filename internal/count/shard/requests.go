@@ -13,7 +13,6 @@ import (
 // A log names each request's backend, so its own middlebox needs no route. A backend that only passes requests on is
 // followed. A relay ends at the next middlebox, and so does a sidecar's request, which that one's log may have too.
 // So does any request whose client that middlebox has logged in the same window, as it does if it trusts X-Forwarded-For.
-// A span is followed as far as its window shows one way, and is left out if a log covers that path.
 
 // A loggedWindow reads the segments of access logs in one window, without some moves.
 type loggedWindow struct {
@@ -22,9 +21,7 @@ type loggedWindow struct {
 	undone  [][]amendment
 	// clients has those of each middlebox that has been asked about.
 	clients map[hop.ServiceID]map[hop.ServiceID]bool
-	// ends has the client and the callee of each line that passed no middlebox.
-	ends map[Pair]bool
-	err  error
+	err     error
 }
 
 // The classes of one loggedKey share a loggedWindow.
@@ -40,10 +37,10 @@ func (w *loggedWindow) rewound(c class, p *segment) *segment {
 	return p
 }
 
-// eachLine passes on the keys of a middlebox's log, or of NoMiddlebox. Like is a class of the same shelf and lateness.
+// eachLine passes on the keys of a middlebox's log. Like is a class of the same shelf and lateness.
 func (w *loggedWindow) eachLine(like class, via hop.Party, use func(hop.Key)) {
 	for _, list := range w.classes {
-		if like.Via, like.Grade = via, list.Grade; list.class != like || list.Grade.IsSampled() {
+		if like.Via, like.Grade = via, list.Grade; list.class != like {
 			continue
 		}
 		w.err = cmp.Or(w.err, list.each(w.window, w.window+1, func(p *segment) error {
@@ -71,23 +68,6 @@ func (w *loggedWindow) hasClient(like class, middlebox, client hop.ServiceID) bo
 	return w.clients[middlebox][client]
 }
 
-// covers reports whether a log has a client on the path of its spans: one of the path's stops has logged it, or a line of the client ends there.
-func (w *loggedWindow) covers(like class, path collapse.Path, client hop.ServiceID, f *collapse.Forwarding) bool {
-	if w.ends == nil {
-		w.ends = map[Pair]bool{}
-		w.eachLine(like, hop.NoMiddlebox, func(k hop.Key) {
-			w.ends[NewPair(k.Caller().Service(), f.FollowLogged(k, func(hop.ServiceID) bool { return false }).Callee)] = true
-		})
-	}
-	logged := func(s hop.ServiceID) bool { return w.ends[NewPair(client, s)] || w.hasClient(like, s, client) }
-	for i := range path.Via.Len() {
-		if logged(path.Via.At(i)) {
-			return true
-		}
-	}
-	return logged(path.Callee)
-}
-
 // pathOf returns the path and the caller of a row in a class of an access log.
 func (c class) pathOf(k hop.Key, via collapse.Via, f *collapse.Forwarding, w *loggedWindow) (collapse.Path, hop.Party) {
 	path, caller := collapse.Unfollowed(k), k.Caller()
@@ -98,9 +78,6 @@ func (c class) pathOf(k hop.Key, via collapse.Via, f *collapse.Forwarding, w *lo
 		}
 	} else if k.Callee().KeepsPort() {
 		path = f.FollowLogged(k, func(m hop.ServiceID) bool {
-			if c.Grade.IsSampled() {
-				return !caller.Middlebox()
-			}
 			return via != "" && !caller.Middlebox() && (m == via.At(0) || !w.hasClient(c, m, caller.Service()))
 		})
 	}
@@ -141,7 +118,7 @@ func (c class) addLogged(dst *collapse.Sum, p *segment, f collapse.Forwarding, f
 					id = dst.Intern(filter.Summed(path))
 				}
 			}
-			if matches && (!c.Grade.IsSampled() || !w.covers(c, path, caller.Service(), &f)) {
+			if matches {
 				n := dst.Row(id, caller)
 				dst.Rows[n].AddWindow(rows.Counts[i], p.window)
 			}

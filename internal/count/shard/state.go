@@ -135,7 +135,7 @@ func (s *state) addLocked(w hop.Window, c class, move bool, change counts) error
 
 // mergeLocked is addLocked for any window.
 func (s *state) mergeLocked(w hop.Window, c class, move bool, change counts) error {
-	if c.Grade&^hop.Sampled == hop.Interrupted {
+	if c.Grade == hop.Interrupted {
 		s.interruptedBefore = max(s.interruptedBefore, w+1)
 	}
 	if c.Kind.Logged() {

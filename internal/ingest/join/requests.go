@@ -91,7 +91,7 @@ func (d *decoder) requests(b *wire.Batch, p Period) iter.Seq[[]request] {
 				span := hop.Time(details.Duration(n)) + precision
 				r.from, r.last = max(0, ended-span), min(ended+precision, ended.Window().End()-1)
 				r.upstream, r.port = details.Upstreams[n], uint16(details.BackendPorts[n])
-				r.flags = erred*requestFlags(oneIf(wire.IsError(details.Status(n)))) | bySidecar*requestFlags(oneIf(details.Sidecar(n) || details.Sampled(n)))
+				r.flags = erred*requestFlags(oneIf(wire.IsError(details.Status(n)))) | bySidecar*requestFlags(oneIf(details.Sidecar(n)))
 				r.grade, r.silence = gradeOf(details, n), silenceOf(details, n, time.Duration(span))
 				if span > hop.Time(api.MaxRequestSpan) {
 					r.from, r.flags = r.last, r.flags|tooLong
@@ -117,14 +117,13 @@ func (d *decoder) requests(b *wire.Batch, p Period) iter.Seq[[]request] {
 }
 
 func gradeOf(d *wire.Details, i int) hop.Grade {
-	g := hop.Sampled * hop.Grade(oneIf(d.Sampled(i)))
 	switch {
 	case d.Stalled(i):
 		return stalled
 	case d.Interrupted(i):
-		return g | hop.Interrupted
+		return hop.Interrupted
 	}
-	return g
+	return 0
 }
 
 func silenceOf(d *wire.Details, i int, span time.Duration) uint16 {
@@ -158,7 +157,7 @@ func (j *joinedRequest) set(r *request, wide wideAddresses, owners *[requestEnds
 	if owners[callee] == changedHands {
 		j.hop, j.flags = hop.NewKey(owners[client], owners[middlebox], 0), j.flags|noBackend
 	}
-	if j.grade = r.grade; r.grade.IsSampled() {
+	if j.grade = r.grade; r.grade == stalled {
 		j.upstream = 0
 	} else if j.flags&(noBackend|erred) == noBackend|erred && r.upstream != 0 { // An answer moves it to its upstream's edge, by rows that have no grade.
 		j.grade = 0

@@ -130,7 +130,7 @@ func (b *builder) survey(w shard.WindowRows) {
 }
 
 func (b *builder) noteLogged(p *collapse.Path) {
-	if p.Kind == hop.Request && p.Via != "" && !p.Target.Grade().IsSampled() {
+	if p.Kind == hop.Request && p.Via != "" {
 		*b.logs.At(p.Via.At(0)) = true
 	}
 }
@@ -514,12 +514,7 @@ func (b *builder) isIdle(s hop.ServiceID) bool {
 
 // addRequests counts requests for their backend, and as good ones for the middlebox that took them.
 func (b *builder) addRequests(p *collapse.Path, caller hop.Party, n outage.Count) {
-	r := row{Count: n, signal: requests, service: index(p.Callee), caller: index(caller.Service()), relay: caller.Middlebox(), via: b.viaIndex(p.Via)}
-	grade := p.Target.Grade()
-	if grade.IsSampled() && r.relay && *b.logs.At(caller.Service()) { // Its log has these, by their clients.
-		return
-	}
-	r.port = uint16(grade) + 1
+	r := row{Count: n, signal: requests, service: index(p.Callee), caller: index(caller.Service()), relay: caller.Middlebox(), via: b.viaIndex(p.Via), port: ownRequests}
 	ends := b.backends(p.Callee, p.Port)
 	if len(ends) == 0 {
 		b.rows = append(b.rows, r)

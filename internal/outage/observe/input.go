@@ -35,6 +35,9 @@ type party struct {
 	Idle bool
 }
 
+// ownRequests is the port of a row of requests that ended at its service.
+const ownRequests = 1
+
 // A signal says what a row counts.
 type signal uint8
 
@@ -59,7 +62,7 @@ type row struct {
 	// behind is the caller of some entries, whose path is in via. For other rows it is where bad calls were rejected, plus one.
 	behind index
 	// The port of entries into a middlebox's relay to another is how many stops of via are their path. The rest lie beyond.
-	// That of requests is their grade plus one, or 0 if they are not their service's own.
+	// That of requests is ownRequests, or 0 if they only passed through their service.
 	port, relayPort uint16
 	signal          signal
 	relay, released bool

@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/outage"
 )
 
@@ -155,14 +154,9 @@ func (l *layout) add(c *call) {
 	case refusals:
 		w.Refusals.Rows = append(w.Refusals.Rows, c.Row)
 	case requests:
-		l.addRequests(c.Row)
+		c.Port = 0
+		w.Errors.Rows = append(w.Errors.Rows, c.Row)
 	default:
 		w.OpenPorts = append(w.OpenPorts, c.Port)
 	}
-}
-
-// addRequests takes a row whose port is its grade plus one, or 0.
-func (l *layout) addRequests(r outage.Row) {
-	r.Port, r.Sampled = 0, r.Port > 0 && hop.Grade(r.Port-1).IsSampled()
-	l.window.Errors.Rows = append(l.window.Errors.Rows, r)
 }

@@ -90,7 +90,7 @@ func (r roster) Well(at hop.Window, kind outage.Kind, l outage.Level, name strin
 // calls sums those of a kind to the service, which is a party.
 func (r roster) calls(service index, kind outage.Kind) (c outage.Count) {
 	for row := range r.rowsOf(service).all {
-		if kind == outage.FailedFlows && row.signal == flows || kind != outage.FailedFlows && row.signal == requests && row.port > 0 {
+		if kind == outage.FailedFlows && row.signal == flows || kind != outage.FailedFlows && row.signal == requests && row.port == ownRequests {
 			c.Calls, c.Bad = c.Calls+row.Calls, c.Bad+row.Bad
 		}
 	}

@@ -269,8 +269,7 @@ func appendNonzero[N int | int64](out []byte, key string, n N) []byte {
 }
 
 func appendLogged(out []byte, l api.Logged) []byte {
-	out = appendNonzero(appendNonzero(out, `,"requests":`, l.Requests), `,"errors":`, l.Errors)
-	return appendNonzero(out, `,"sampled":`, l.Sampled)
+	return appendNonzero(appendNonzero(out, `,"requests":`, l.Requests), `,"errors":`, l.Errors)
 }
 
 func appendRequestRate(out []byte, rate float64) []byte {

@@ -31,7 +31,6 @@ var (
 	edgeFailed    = describe("edge_failed_flows", "The part of leasemap_edge_flows that was refused or had no answer.", "caller")
 	edgeRequests  = describe("edge_requests", "A confirmed caller's logged requests in the last 5 minutes. If it is absent, only connections are seen, and not errors or slowness.", "caller")
 	edgeErrors    = describe("edge_errors", "The part of leasemap_edge_requests that had a status of 500 or more, or no reply.", "caller")
-	edgeSampled   = describe("edge_sampled_requests", "The part of leasemap_edge_requests that are spans, and so give no rate. Absent if none is.", "caller")
 	edgeFirstSeen = describe("edge_first_seen_timestamp_seconds", "The start of the caller's first settled window in all history.", "caller")
 	edgeFailing   = describe("edge_failing_ratio", failingHelp, "caller")
 	edgeUnsettled = describe("edge_failing_ratio", failingHelp, "caller", "unconfirmed")
@@ -179,9 +178,6 @@ func (s *service) collectCallers(gauge func(desc *prometheus.Desc, value float64
 		if c.Requests > 0 {
 			gauge(edgeRequests, float64(c.Requests), c.name)
 			gauge(edgeErrors, float64(c.Errors), c.name)
-		}
-		if c.Sampled > 0 {
-			gauge(edgeSampled, float64(c.Sampled), c.name)
 		}
 		if !c.firstSeen.IsZero() {
 			gauge(edgeFirstSeen, float64(c.firstSeen.Unix()), c.name)

@@ -23,7 +23,7 @@ declare namespace api {
     service_labels?: Record<string, Labels>; ranges?: Record<string, string[]>;
   }
 
-  interface Logged { requests?: number; errors?: number; sampled?: number }
+  interface Logged { requests?: number; errors?: number }
   interface Pair { caller: string; callee: string }
   interface Edge extends Logged {
     likely?: Likely; regions?: RegionFlows[]; parked_flows?: number; parked_requests?: number; last_known?: boolean;

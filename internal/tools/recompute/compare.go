@@ -81,7 +81,7 @@ func (c Counts) atMost(limit Counts) Counts {
 	return Counts{
 		Hops: lesser(c.Hops, limit.Hops), Edges: lesser(c.Edges, limit.Edges), Relays: lesser(c.Relays, limit.Relays),
 		FailedHops: lesser(c.FailedHops, limit.FailedHops), FailedEdges: lesser(c.FailedEdges, limit.FailedEdges), FailedRelays: lesser(c.FailedRelays, limit.FailedRelays),
-		Requests: lesser(c.Requests, limit.Requests), Errors: lesser(c.Errors, limit.Errors), Spans: lesser(c.Spans, limit.Spans),
+		Requests: lesser(c.Requests, limit.Requests), Errors: lesser(c.Errors, limit.Errors),
 	}
 }
 

@@ -18,20 +18,11 @@ import (
 //     shows exactly one way. So it does from a backend that is a middlebox, unless it is a relay or a sidecar's,
 //     or that is another middlebox whose log has the same client in the window.
 //  4. It is an error if its status is 500 or more, or it had no reply.
-//  5. A span passes no middlebox of its own, and goes on from any. It is left out if, in its window, a stop on its
-//     path has logged a request of the same client, or such a line passed no middlebox and ends at one of those stops.
-//  6. A silent backend's owner must also be the same since it last answered, within that span. Otherwise the request has
+//  5. A silent backend's owner must also be the same since it last answered, within that span. Otherwise the request has
 //     no backend, unless nobody had the address at either time.
-//  7. A stalled connection is a failed witness if both its ends have an owner, and otherwise nothing.
+//  6. A stalled connection is a failed witness if both its ends have an owner, and otherwise nothing.
 
 const logged recordKind = "request"
-
-// A Grade is what a request has besides its path and its outcome.
-type Grade struct {
-	Sampled bool
-	// Unserved means that it is an error that names an upstream, and has no backend.
-	Unserved bool
-}
 
 type scopedRequest struct {
 	api.Request
@@ -63,7 +54,7 @@ func (m *Map) countRequest(hops tally, scope api.Scope, r api.Request) {
 		r.Backend = netip.AddrPort{}
 	}
 	if r.Backend.IsValid() {
-		if !r.Sidecar && !r.Sampled && !r.Stalled {
+		if !r.Sidecar && !r.Stalled {
 			h.via = Via(h.callee.service)
 		}
 		if h.callee = owner(r.Backend); h.callee.role != api.RoleService {
@@ -77,7 +68,7 @@ func (m *Map) countRequest(hops tally, scope api.Scope, r api.Request) {
 		return
 	}
 	h.kind, h.failed = logged, r.Status == 0 || r.Status >= 500
-	h.Sampled, h.Unserved = r.Sampled, h.failed && !r.Backend.IsValid() && r.Upstream != "" && !r.Sampled
+	h.unserved = h.failed && !r.Backend.IsValid() && r.Upstream != ""
 	hops.add(window.Unix(), h, 1)
 }
 
@@ -120,43 +111,13 @@ func (c LoggedCall) String() string {
 	return c.Edge.String()
 }
 
-// addRequests adds those of one hop, unless they are spans that a log covers.
-func (c *collapser) addRequests(to Counts, h wireHop, requests, errors int64) {
-	call, _ := c.loggedCall(h)
-	if c.isCovered(h, call) {
-		return
-	}
-	addRow(to.Requests, to.Errors, call, requests, errors)
-	if h.Sampled {
-		to.Spans[call] += requests
-	}
-}
-
-func (c *collapser) isCovered(h wireHop, call LoggedCall) bool {
-	if !h.Sampled {
-		return false
-	}
-	if c.ends == nil {
-		c.ends = map[[2]string]bool{}
-		for line := range c.hops {
-			if line.kind == logged && !line.Sampled && line.via == "" {
-				_, end := c.loggedCall(line)
-				c.ends[[2]string{end.service, line.caller.service}] = true
-			}
-		}
-	}
-	return slices.ContainsFunc(append(call.Via.Names(), call.Callee), func(at string) bool {
-		return c.ends[[2]string{at, call.Caller}] || c.clients[[2]string{at, call.Caller}]
-	})
-}
-
 // loggedCall returns a request's call, and the stop at which that ends.
 func (c collapser) loggedCall(h wireHop) (LoggedCall, stop) {
 	at, via := stop{h.callee, h.port}, h.via
 	var passed []listener
-	for ((via != "" || h.Sampled) && !h.caller.middlebox() || !at.middlebox()) && len(passed) < maxSteps && !slices.Contains(passed, listener{at.service, at.port}) {
+	for (via != "" && !h.caller.middlebox() || !at.middlebox()) && len(passed) < maxSteps && !slices.Contains(passed, listener{at.service, at.port}) {
 		next, ok := c.soleNext(at)
-		if !ok || at.middlebox() && !h.Sampled && Via(at.service) != h.via && c.clients[[2]string{at.service, h.caller.service}] {
+		if !ok || at.middlebox() && Via(at.service) != h.via && c.clients[[2]string{at.service, h.caller.service}] {
 			break
 		}
 		if at.middlebox() {
@@ -190,8 +151,5 @@ func (c collapser) soleNext(at stop) (stop, bool) {
 func (c Counts) addLogged(call LoggedCall, l api.Logged) {
 	if l != (api.Logged{}) {
 		addRow(c.Requests, c.Errors, call, l.Requests, l.Errors)
-	}
-	if l.Sampled > 0 {
-		c.Spans[call] += l.Sampled
 	}
 }

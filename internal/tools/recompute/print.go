@@ -61,7 +61,6 @@ func (r Result) WriteText(w io.Writer, byWindow bool) error {
 		writeRows(out, "Relays", sum.Relays, sum.FailedRelays)
 		writeRows(out, "Hops", sum.Hops, sum.FailedHops)
 		writeRows(out, "Requests, in no total", sum.Requests, sum.Errors)
-		writeRows(out, "Spans among those", sum.Spans, nil)
 		possible := sum.Possible()
 		if len(possible) > 0 {
 			fmt.Fprint(out, "\nPossible calls, in no total\n")

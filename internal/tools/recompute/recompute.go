@@ -35,7 +35,7 @@ type wireHop struct {
 	portKind       PortKind
 	ip             netip.Addr // Set if it counts failed flows by their callee's.
 	lookup         bool       // It is a proxy's flow to port 53.
-	Grade
+	unserved       bool       // It is an error that names an upstream, and has no backend.
 }
 
 // A tally holds the flows of each hop, by its window's start in Unix seconds.

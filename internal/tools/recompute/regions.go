@@ -81,10 +81,6 @@ func (r Result) ByFleetNames() Result {
 		for call, requests := range w.Requests {
 			c.addLogged(LoggedCall{edge(call.Edge), call.Relay}, api.Logged{Requests: requests, Errors: w.Errors[call]})
 		}
-		for call, requests := range w.Spans {
-			call.Edge = edge(call.Edge)
-			c.Spans[call] += requests
-		}
 		renamed[i] = Window{w.Start, c}
 	}
 	return renamed

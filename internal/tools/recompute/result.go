@@ -73,8 +73,6 @@ type Counts struct {
 	Unmatched, FailedUnmatched map[Sighting]int64
 	// Requests holds the lines of access logs, which are in no total either.
 	Requests, Errors map[LoggedCall]int64
-	// Spans counts some of them again.
-	Spans map[LoggedCall]int64
 }
 
 // NewCounts returns counts with no rows.
@@ -82,7 +80,7 @@ func NewCounts() Counts {
 	return Counts{
 		map[Hop]int64{}, map[Hop]int64{}, map[Edge]int64{}, map[Edge]int64{},
 		map[Relay]int64{}, map[Relay]int64{}, map[Sighting]int64{}, map[Sighting]int64{},
-		map[LoggedCall]int64{}, map[LoggedCall]int64{}, map[LoggedCall]int64{},
+		map[LoggedCall]int64{}, map[LoggedCall]int64{},
 	}
 }
 
@@ -117,7 +115,7 @@ func FromAnswers(hops api.HopsAnswer, edges api.EdgesAnswer) Counts {
 		if e.NoBackend > 0 { // Their lines name only the middlebox.
 			c.addLogged(LoggedCall{Edge: Edge{e.Caller, e.Via[0], "", true}}, api.Logged{Requests: e.NoBackend, Errors: e.NoBackend})
 		}
-		if c.addLogged(LoggedCall{Edge: edge}, api.Logged{Requests: e.Requests - e.NoBackend, Errors: e.Errors - e.NoBackend, Sampled: e.Sampled}); e.Flows > 0 || e.Requests == 0 {
+		if c.addLogged(LoggedCall{Edge: edge}, api.Logged{Requests: e.Requests - e.NoBackend, Errors: e.Errors - e.NoBackend}); e.Flows > 0 || e.Requests == 0 {
 			c.AddEdge(edge, e.Flows, e.Failed)
 		}
 	}
@@ -179,7 +177,6 @@ func (r Result) Sum(from, to time.Time) Counts {
 			add(sum.FailedRelays, w.FailedRelays)
 			add(sum.Requests, w.Requests)
 			add(sum.Errors, w.Errors)
-			add(sum.Spans, w.Spans)
 			add(sum.Unmatched, w.Unmatched)
 			add(sum.FailedUnmatched, w.FailedUnmatched)
 		}
@@ -224,7 +221,7 @@ func (c Counts) Diff(got Counts) []string {
 	return slices.Concat(diff("hop", c.Hops, got.Hops), diff("edge", c.Edges, got.Edges), diff("relay", c.Relays, got.Relays),
 		diff("failed flows of hop", c.FailedHops, got.FailedHops), diff("failed flows of edge", c.FailedEdges, got.FailedEdges),
 		diff("failed flows of relay", c.FailedRelays, got.FailedRelays), c.diffPossible(got),
-		diff("requests of", c.Requests, got.Requests), diff("errors of", c.Errors, got.Errors), diff("spans of", c.Spans, got.Spans))
+		diff("requests of", c.Requests, got.Requests), diff("errors of", c.Errors, got.Errors))
 }
 
 func diff[R Row](kind string, want, got map[R]int64) []string {

@@ -27,8 +27,8 @@ type Call struct {
 	// Onward has the edge's last stop, and then those that follow for as long as the window shows exactly one way.
 	Onward    []Stop
 	Witnessed bool
-	// Grade is nil unless they are requests.
-	Grade *Grade
+	// Logged means that they are requests, and Unserved that those are errors that name an upstream, and have no backend.
+	Logged, Unserved bool
 	PortCount
 }
 
@@ -52,12 +52,10 @@ func (s Scene) Calls() (calls []Call) {
 			if end.role == api.RoleService {
 				end.port = 0
 			}
-			if call.Edge, call.Entry, call.Grade, call.Flows = logged.Edge, end.exported(), &h.Grade, flows; h.failed {
+			if call.Edge, call.Entry, call.Logged, call.Unserved, call.Flows = logged.Edge, end.exported(), true, h.unserved, flows; h.failed {
 				call.Failed = flows
 			}
-			if !s.c.isCovered(h, logged) {
-				calls = append(calls, call)
-			}
+			calls = append(calls, call)
 		}
 		if h.kind != counted && (!call.Witnessed || !h.caller.middlebox() || !unmatched(h, s.c.hops, s.c.start.Before(s.c.MatchingFrom))) {
 			continue

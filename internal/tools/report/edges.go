@@ -61,13 +61,11 @@ func (p *Page) Edges(service string, side Side, a *api.EdgesAnswer, series *api.
 			member = side.pick(e.Callee, e.Caller)
 		}
 		unit, average, now, share := flowsUnit, averageRate(e.Flows, a.Coverage), e.Latest, percent(e.Flows, a.Flows)
-		if e.Requests > e.Sampled {
-			unit, average, now, share = requestsUnit, rate(e.RequestRate), e.LatestRequests, percent(e.Requests-e.Sampled, a.Requests-a.Sampled)
-		} else if e.Flows == 0 {
-			average, share = "-", "-"
+		if e.Requests > 0 {
+			unit, average, now, share = requestsUnit, rate(e.RequestRate), e.LatestRequests, percent(e.Requests, a.Requests)
 		}
 		trend := trends[trendKey{e.Caller, e.Callee, unit}]
-		if a.Requests == a.Sampled {
+		if a.Requests == 0 {
 			unit = ""
 		}
 		return []string{

@@ -94,9 +94,6 @@ func (l link) label() string {
 	if l.Errors > 0 {
 		words = append(words, "("+several(l.Errors, "error")+")")
 	}
-	if l.Sampled > 0 {
-		words = append(words, "(sampled)")
-	}
 	switch l.kind {
 	case "relay", "late_relay":
 		words = append(words, "relayed")

@@ -43,7 +43,7 @@ func (p *Page) seen(connectionsOnly bool) {
 	if connectionsOnly {
 		p.unlogged(&api.Failures{ConnectionsOnly: true})
 	} else {
-		p.line(faint, "Errors are seen only in the calls that an access log or a trace shows.")
+		p.line(faint, "Errors are seen only in the calls that an access log shows.")
 	}
 }
 

@@ -23,7 +23,7 @@ func TestOutagesHaveTheirTimesAndVictims(t *testing.T) {
 	wantPage(t, func(p *Page) { p.Outages("db", twoOutages(), true) }, `
 Outages of db, 2027-01-05 03:00:00 to 03:05:00 UTC
 No windows
-Errors are seen only in the calls that an access log or a trace shows.
+Errors are seen only in the calls that an access log shows.
 
 Going on: look at the roots first, since no other outage explains them
   SERVICE  SINCE     SEVERITY  FAILED        OF  STATE        REGIONS  NOTE

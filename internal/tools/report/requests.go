@@ -15,9 +15,6 @@ const flowsUnit, requestsUnit = "flows", "requests"
 func (p *Page) requests(a *api.EdgesAnswer) {
 	switch listed := listedErrors(&a.Failures); {
 	case a.Requests == 0:
-	case a.Sampled > 0:
-		p.line(plain, "%s, with %s. %s of them are spans, which may be a sample: they are in no rate, and are no all-clear",
-			several(a.Requests, "request"), several(a.Errors, "error"), count(a.Sampled))
 	case listed > a.Errors:
 		p.line(plain, "%s in the failing calls below, over their whole outages and with any requests that found no backend", several(listed, "error"))
 		p.line(plain, "%s in access logs ended on the edges, and %s of those failed", several(a.Requests, "request"), count(a.Errors))

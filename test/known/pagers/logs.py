@@ -1,4 +1,4 @@
-"""What access logs and spans get wrong. The argument names the story, and CONTROL=1 leaves its trigger out."""
+"""What access logs get wrong. The argument names the story, and CONTROL=1 leaves its trigger out."""
 
 import json
 
@@ -20,10 +20,6 @@ def fleet():
 
 def request(f, t, client, box, backend, **more):
     return {"time": stamp(t), "src": f.ips[client] + ":40000", "dst": f.ips[box] + ":80", "backend": f.ips[backend] + ":80", "status": 200, **more}
-
-
-def span(f, t, client, callee, **more):
-    return request(f, t, client, callee, callee, sampled=True, **more)
 
 
 def replay(c, f, requests):
@@ -62,30 +58,6 @@ def forwarded(c):
     return n > 1 and "one request counts twice"
 
 
-def covered(c):
-    """A span ends in the window after its line."""
-    f = fleet()
-    f.route("box", 80, "db")
-    replay(c, f, [request(f, AT + CONTROL - 0.001, "web", "box", "db"), span(f, AT + CONTROL, "web", "box")])
-    n = logged(c, "db", "requests")
-    need(n, "the request counts")
-    return n > 1 and "a span counts beside its line"
-
-
-def unrouted(c):
-    """db answers cart with errors, and web too, by way of box. In the control box has a route."""
-    f, spans = fleet(), []
-    if CONTROL:
-        f.route("box", 80, "db")
-    for t in every(0.5, f.start, END):
-        f.call(t, "web", "box"), f.call(t, "box", "db")
-        spans += [span(f, t, *ends, status=500 if t >= END - 300 else 200) for ends in (("web", "box"), ("cart", "db"))]
-    replay(c, f, spans)
-    pages = [o["service"] for o in c.ask("outages", END - 300, END)["outages"] if o["pages"]]
-    need("db" in pages, "db pages")
-    return "box" in pages and "the gateway pages beside the service whose errors it passes on"
-
-
 def nginx(f, t, status):
     return f'leasemap="{t:.3f} 0.001 {f.ips["web"]} {f.ips["box"]} 80 {status} pool {f.ips["db"]}:80 | {status} | - - - - *9"'
 
@@ -116,4 +88,4 @@ def traefik_page(c):
     return not logged(c, "db", "errors") and "the service's own error is Traefik's"
 
 
-choose([forwarded, covered, unrouted, stale_endpoint, broken_reply, traefik_page])
+choose([forwarded, stale_endpoint, broken_reply, traefik_page])

@@ -17,7 +17,6 @@ static:
     10.1.0.2 ingress gateway
     10.1.0.3 checkout
 hubble: { enabled: true }
-otlp: { enabled: true, flags: { direct: true } }
 logs:
   ingress:
     format: nginx

@@ -146,7 +146,7 @@ func (f *facts) pathOf(c *recompute.Call) collapse.Path {
 	for _, name := range c.Edge.Via.Names() {
 		via = append(via, f.id(name))
 	}
-	if c.Grade != nil {
+	if c.Logged {
 		return f.requestPath(c, collapse.NewVia(via...))
 	}
 	var endpoints []collapse.Endpoint
@@ -164,17 +164,13 @@ func (f *facts) pathOf(c *recompute.Call) collapse.Path {
 }
 
 func (f *facts) requestPath(c *recompute.Call, via collapse.Via) collapse.Path {
-	if c.Grade.Unserved {
+	if c.Unserved {
 		f.unserved[c.Edge.Callee] = true
 	}
 	for _, middlebox := range c.Edge.Via.Names() {
 		f.passed[[2]string{middlebox, c.Edge.Callee}] = true
 	}
-	grade := hop.Grade(0)
-	if c.Grade.Sampled {
-		grade = hop.Sampled
-	}
-	return collapse.Path{Kind: hop.Request, Via: via, Callee: f.id(c.Edge.Callee), Entry: f.endpoint(c.Entry).Party, Port: c.Entry.Port, Target: collapse.GradeTarget(grade)}
+	return collapse.Path{Kind: hop.Request, Via: via, Callee: f.id(c.Edge.Callee), Entry: f.endpoint(c.Entry).Party, Port: c.Entry.Port}
 }
 
 // doubtUnserved doubts each middlebox that has had no backend for a request, and each service that the request may have been for.

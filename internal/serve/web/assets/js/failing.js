@@ -151,7 +151,7 @@ function targetLinks(targets) {
 
 /** Says what a row's verdict rests on. @param {api.Failing} f */
 const evidenceNotes = (f) => [
-  f.by_requests && h("span.via", { title: "Requests with a status of 500 or more, or no reply, by an access log or a trace." }, "errors"),
+  f.by_requests && h("span.via", { title: "Requests with a status of 500 or more, or no reply, by an access log." }, "errors"),
   !f.confirmed && h("span.via.doubt", {}, wordFor(f.last_known ? "last_known" : f.likely ?? "unconfirmed")),
   f.parked && h("span.via.doubt", {}, "has parked flows"),
   f.expected && h("span.via", {}, `expected: ${f.expected}`),

@@ -88,7 +88,7 @@ export function fleetOutages(answer) {
     outageTable({ id: "failing-lesser", title: "Some calls fail", note: "these page nobody", first: 4, rows: lesser }),
     outageTable({ id: "outages-ended", title: "Ended", note: route.to === null && `in the last ${duration(Math.max(route.seconds, recentSeconds))}`, first: 6, rows: ended }),
     unlisted > 0 && h("p.more", {}, h("span", {}, `${count(unlisted)} more are not listed. Show more rows, or choose a team.`)),
-    h("p.more", {}, h("span", {}, answer.connections_only ? "Only connections are seen, not errors or slowness." : "Errors are seen only in the calls that an access log or a trace shows.")));
+    h("p.more", {}, h("span", {}, answer.connections_only ? "Only connections are seen, not errors or slowness." : "Errors are seen only in the calls that an access log shows.")));
 }
 
 /** Links to a service's latest outages. @param {string} service */

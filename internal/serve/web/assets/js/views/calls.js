@@ -20,9 +20,8 @@ import { groupPicture } from "./group.js";
 const firstRows = { confirmed: 8, unconfirmed: 4, other: 3 };
 
 /** Counts a row's requests, if a log shows any. @param {api.Logged & {no_backend?: number}} row */
-const requestCount = ({ requests, sampled, no_backend: unserved }) => requests && [
-  sampled ? h("span.via", { title: "From traces, which may be a sample: they give no rate, and are no all-clear" }, several(requests, "sampled request"))
-    : h("span.via", { title: "In access logs, and in no total of flows" }, several(requests, "request")),
+const requestCount = ({ requests, no_backend: unserved }) => requests && [
+  h("span.via", { title: "In access logs, and in no total of flows" }, several(requests, "request")),
   unserved && h("span.via", { title: "The middlebox had no backend for these." }, `${count(unserved)} found no backend`),
 ];
 
@@ -147,14 +146,14 @@ function edgeColumns(service, side, answer) {
     const beside = !e.confirmed && answer.edges.some((other) => other.caller === e.caller && other.callee === e.callee && `${other.via}` !== `${e.via}`);
     return !beside && history && series && !history.partial && plot(e.requests && series.requests && series.errors ? rates(history, series.requests, series.errors, true) : rates(history, series.flows, series.failed));
   };
-  const tally = (/** @type {api.Edge} */ e) => (e.request_rate && e.requests
+  const tally = (/** @type {api.Edge} */ e) => (e.requests
     ? `${several(e.requests, "request")}, ${percent(e.requests, answer.requests ?? 0)} of all that are logged`
     : `${several(e.flows, "flow")}, ${percent(e.flows, answer.flows)} of all flows; ${count(e.provisional_flows)} not final`);
   return [
     { title: "Service", kind: "subject", cell: (e) => [serviceLink(e[side]), failureNote(e, answer), way(e, service, side, answer), requestCount(e), parkedNote(e)] },
     { title: "Trend", kind: "trend", cell: trend },
     // A narrow screen has room for one rate, and a stale answer has only the average.
-    { title: route.to === null ? "Now/s" : "At end/s", kind: answer.stale ? "number now minor" : "number now", cell: (e) => (e.request_rate ? latestRate({ ...e, latest: e.latest_requests, by_requests: true }) : latestRate(e)) },
+    { title: route.to === null ? "Now/s" : "At end/s", kind: answer.stale ? "number now minor" : "number now", cell: (e) => (e.requests ? latestRate({ ...e, latest: e.latest_requests, by_requests: true }) : latestRate(e)) },
     { title: "Avg/s", kind: answer.stale ? "number" : "number minor", cell: (e) => h("span", { title: tally(e) }, average(e, answer)) },
     { title: "State", kind: "state", cell: (e) => badge(stateOf(e)) },
     { title: "", kind: "actions", cell: (e) => [whyLink(e.caller, e.callee), hideButton(e[side])] },
