@@ -111,6 +111,7 @@ containers, with leases up to 90 s late.
 | | [Reading Services, pods and nodes as Kubernetes means them](kubernetes-objects.md) |
 | | [Rollouts and drains on Kubernetes](kubernetes-rollout.md) |
 | | [What the probe reads, and which probe reports](probe.md) |
+| | [The probe's tables have no flags](saved-firewalls.md) |
 | | [No probe hides a call](probe-witnesses.md) |
 | | [What the probe checks, and what it can't know](probe-checks.md) |
 | | [Calls through another machine's published port](published-ports.md) |

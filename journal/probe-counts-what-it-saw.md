@@ -71,7 +71,7 @@ Sealed windows can't change, so control logs the time before which windows had c
 ### Hooks
 
 The kernel drops all queued packets when any hook goes. A table with an owner goes with its process, and one with none is lost to `nft flush ruleset`.
-0.5.1 switched from the first kind to the second when it found a queue empty, which a busy one never is. Linux 6.9 has tables that have an owner and outlast it, if they are made so. Older kernels get one with no owner.
+0.5.1 switched from the first kind to the second when it found a queue empty, which a busy one never is. Linux 6.9 has tables that have an owner and outlast it, if they are made so. Older kernels get one with no owner. Since 0.6.1 [all do](saved-firewalls.md).
 
 A killed probe's rules must not work for ever, so each hook first looks for a set's element, which expires. A short life would lose what a paused probe now reads late from its queue, so it lasts an hour.
 The cost of that lookup was not measured.

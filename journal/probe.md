@@ -132,8 +132,7 @@ drop and queue no packet, and no packet waits for the probe. It changes no kerne
 - **It never removes its hooks,** since the kernel would then drop what waits in any NFQUEUE. A probe that stops leaves the tables empty, and the next run fills them again.
   To remove them for good, run `nft delete table FAMILY leasemap` for each family.
 - **A killed probe's rules go idle within an hour,** since they work only while a set has an element that the probe renews. A probe that is paused for that long gives `flows_lost`.
-- **From Linux 6.9, `nft flush ruleset` leaves a running probe's tables alone.** Leave them out of a saved firewall, or `nft` will refuse that file while the probe runs.
-  On older kernels, or if the tables were there without the flag `persist`, the probe puts them back within a second, with `flows_lost`.
+- **Its tables have [no flags](saved-firewalls.md),** so a firewall that is saved with them loads. After a reload the probe puts them back within a second, with `flows_lost`.
 
 These are single runs of `go test -C agent ./cmd/leasemap-agent -run '^$' -bench .`, as root, on a shared 32-core AMD EPYC virtual machine with
 Linux 7.3. The last row is from `TestProbeFitsItsManifestWith200000BusyEntries`.

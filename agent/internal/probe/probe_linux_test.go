@@ -610,35 +610,6 @@ func TestBridgeThatSkipsConntrackIsSeenInPartAndNamed(t *testing.T) {
 	callBoth()
 }
 
-func TestRulesOutlastAFirewallReload(t *testing.T) {
-	rig.NeedKernel(t, 6, 9, "for a table to outlast its owner")
-	router, caller := pair(t)
-	s := watch(t, router, DefaultBuffer)
-	saved := router.Nft("list ruleset")
-	router.Nft("flush ruleset")
-	caller.Call("10.0.0.9:8080", 1)
-	s.want(map[string]int{toCheckout: 1})
-
-	// A firewall that was saved with the probe's tables loads at the next boot, without them.
-	booted := rig.NewMachine(t)
-	booted.Nft(saved)
-	if tables := booted.Nft("list tables"); tables != "table inet test\n" {
-		t.Errorf("the saved firewall gave %q", tables)
-	}
-}
-
-func TestRulesWithNoOwnerComeBackAfterAFirewallReload(t *testing.T) {
-	router, caller := pair(t)
-	s := watchWithNoOwner(t, router)
-	router.Nft("flush ruleset")
-	rig.Eventually(t, func() error {
-		_, lost := s.take()
-		return rig.Unless(lost > 0, "the time with no rules has no notice")
-	})
-	caller.Call("10.0.0.9:8080", 1)
-	s.want(map[string]int{toCheckout: 1})
-}
-
 func TestProbeHasItsMachineToItselfAndLeavesOnlyEmptyHooks(t *testing.T) {
 	t.Parallel()
 	router := rig.NewRouter(t)
@@ -654,8 +625,7 @@ func TestProbeHasItsMachineToItselfAndLeavesOnlyEmptyHooks(t *testing.T) {
 	}
 	rig.Check(t, p.Close())
 	after := rules()
-	// A table has an owner, which nft names in a comment, while another test's forked child still holds the probe's socket.
-	emptyTable := regexp.MustCompile(`table \w+ leasemap {( #.*)?\s+(flags .*\s+)?(chain \S+ {\s+type filter hook \w+ priority [^;]+; policy accept;\s+}\s+)+}\n`)
+	emptyTable := regexp.MustCompile(`table \w+ leasemap {\s+(chain \S+ {\s+type filter hook \w+ priority [^;]+; policy accept;\s+}\s+)+}\n`)
 	if emptyTable.ReplaceAllString(after, "") != before || during == after {
 		t.Errorf("the rules were\n%s\nand then\n%s\nand now are\n%s", before, during, after)
 	}

@@ -53,8 +53,7 @@ func TestPacketsWaitOnInAQueueWhileProbesComeAndGo(t *testing.T) {
 
 	killed, err := Open(configFor(router, DefaultBuffer))
 	rig.Check(t, err)
-	killed.closers = killed.closers[:len(killed.closers)-1] // It does not get to remove its rules.
-	rig.Check(t, killed.Close())
+	rig.Check(t, kill(killed))
 	for range 2 {
 		t.Run("the next", func(t *testing.T) {
 			s := watch(t, router, DefaultBuffer)

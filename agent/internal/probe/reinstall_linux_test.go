@@ -13,15 +13,6 @@ import (
 	"github.com/leasemap/leasemap/agent/internal/rig"
 )
 
-// watchWithNoOwner watches as on a kernel before 6.9.
-func watchWithNoOwner(t *testing.T, m *rig.Machine) *tally {
-	m.Nft("add table ip leasemap; add table ip6 leasemap; add table bridge leasemap")
-	p, err := Open(configFor(m, DefaultBuffer))
-	rig.Check(t, err)
-	p.rules.flags = 0
-	return run(t, p)
-}
-
 func TestProbeReplacesHooksThatAnotherReleaseLeftElsewhere(t *testing.T) {
 	router, caller := pair(t)
 	router.Nft(`table ip leasemap { chain in-left { type filter hook input priority 7; }; }`)
@@ -55,7 +46,7 @@ func TestRulesGoIdleUnlessTheyAreRenewed(t *testing.T) {
 
 func TestProbeGoesOnIfItsTableIsRemovedAsItPutsItBack(t *testing.T) {
 	router, caller := pair(t)
-	s := watchWithNoOwner(t, router)
+	s := watch(t, router, DefaultBuffer)
 	rig.Check(t, netns.Do(router.Path, func() error {
 		other, err := openTables()
 		if err != nil {

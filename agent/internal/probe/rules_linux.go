@@ -28,9 +28,12 @@ const (
 	idleAfter = time.Hour
 	// dynsetDelete is the kernel's NFT_DYNSET_OP_DELETE, from Linux 5.4.
 	dynsetDelete = 2
+	// ownMark is the user data of a rule that counts: a type that nft ignores, a length and a value.
+	// A saved firewall lacks it, so the probe can tell its rules from a copy that was loaded in their place.
+	ownMark = "\xf0\x01\x00"
 )
 
-// The chains whose first rule has a counter.
+// The chains whose only rule has a counter.
 const (
 	chainOpening  = "opening"
 	chainSample   = "sample"
@@ -295,7 +298,7 @@ func (r *rules) addBridge() error {
 
 func (r *rules) counted(t table, name string, then ...clause) chain {
 	c := t.chain(name)
-	c.add(counter(), slices.Concat(then...))
+	c.conn.AddRule(&nftables.Rule{Table: c.Table, Chain: c.Chain, Exprs: slices.Concat(counter(), slices.Concat(then...)), UserData: []byte(ownMark)})
 	r.counters = append(r.counters, c.Chain)
 	return c
 }
@@ -310,7 +313,7 @@ type count struct {
 }
 
 var (
-	errRulesGone = errors.New("something removed the probe's nftables rules")
+	errRulesGone = errors.New("something removed or replaced the probe's nftables rules")
 	errRulesIdle = errors.New("the probe was paused until its nftables rules went idle")
 )
 
@@ -321,7 +324,7 @@ func (r *rules) count() (count, error) {
 		if err != nil {
 			return total, err
 		}
-		if len(found) == 0 || len(found[0].Exprs) == 0 {
+		if len(found) != 1 || string(found[0].UserData) != ownMark {
 			return total, errRulesGone
 		}
 		counter, ok := found[0].Exprs[0].(*expr.Counter)

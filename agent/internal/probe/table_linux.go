@@ -13,28 +13,27 @@ import (
 
 const (
 	tableName = "leasemap"
-	// tableKept has the kernel's NFT_TABLE_F_OWNER and NFT_TABLE_F_PERSIST, from Linux 6.9. Only the socket that
-	// has taken such a table can change it. Once that closes the table stays, and another may take it.
-	tableKept = 2 | 4
-	// releasedWithin is how long the last run's socket may go on owning a table, as in a child that has yet to exec.
+	// releasedWithin is how long another socket may go on owning a table: that of release 0.6.0 as it ends, or of an nft that loads what was saved beside it.
 	releasedWithin = 5 * time.Second
 	// replyBytes holds the kernel's replies to a whole transaction. The library waits for ever for any that found no room.
 	replyBytes = 4 << 20
 )
 
-// tables makes the probe's nftables tables, since the library can't give one flags.
+// tables makes the probe's nftables tables.
 //
 // Invariant: no hook that can be used again is removed, however the probe ends, since the kernel then drops all packets that wait in
-// the namespace's NFQUEUEs. So a table is only emptied, and never has an owner with which it would go.
+// the namespace's NFQUEUEs. So a table is only emptied.
+//
+// Invariant: a table has no flags, so a firewall that is saved with it loads. With an owner it would make nft refuse that file while
+// the probe runs. And nft 1.0.6 saves the flag persist as a syntax error, which leaves the machine with no firewall at its next boot.
 type tables struct {
 	conn *nftables.Conn
 	// socket is the one that conn uses.
 	socket *netlink.Conn
-	flags  uint32
 }
 
 func openTables() (*tables, error) {
-	ts := &tables{flags: tableKept}
+	ts := &tables{}
 	var err error
 	ts.conn, err = nftables.New(nftables.AsLasting(), nftables.WithSockOptions(func(c *netlink.Conn) error {
 		ts.socket = c
@@ -45,13 +44,13 @@ func openTables() (*tables, error) {
 
 // newTable takes a family's table, or makes one. It has nothing but the hooks of an earlier run.
 func (ts *tables) newTable(family nftables.TableFamily) (table, error) {
-	err := ts.change(unix.NFT_MSG_NEWTABLE, family, ts.flags)
+	err := ts.change(unix.NFT_MSG_NEWTABLE, family, 0)
 	for began := time.Now(); errors.Is(err, unix.EPERM) && time.Since(began) < releasedWithin; {
 		time.Sleep(releasedWithin / 100)
-		err = ts.change(unix.NFT_MSG_NEWTABLE, family, ts.flags)
+		err = ts.change(unix.NFT_MSG_NEWTABLE, family, 0)
 	}
-	if errors.Is(err, unix.EINVAL) || errors.Is(err, unix.EOPNOTSUPP) {
-		err = ts.change(unix.NFT_MSG_NEWTABLE, family, 0) // An older kernel, or a table that was made without them.
+	if errors.Is(err, unix.EOPNOTSUPP) && ts.change(unix.NFT_MSG_DELTABLE, family, 0) == nil {
+		err = ts.change(unix.NFT_MSG_NEWTABLE, family, 0) // Release 0.6.0 left the flag persist, which can't be taken off.
 	}
 	if err == nil {
 		err = ts.empty(family)
