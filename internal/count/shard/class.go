@@ -5,6 +5,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
+	"github.com/leasemap/leasemap/internal/count/history"
 )
 
 // A class says which list of segments a delta adds to. The zero class has the flows that came in time.
@@ -26,6 +27,17 @@ func (c class) cutAt(end hop.Window) hop.Window {
 		return allWindows
 	}
 	return end
+}
+
+// keptFrom returns the first window whose segments stay beside a catalog. Earlier ones are in its files, or have expired.
+func (c class) keptFrom(catalog *history.Catalog) hop.Window {
+	switch {
+	case c.Late:
+		return catalog.Start
+	case c.Shelf != hop.Main:
+		return catalog.ExactBefore()
+	}
+	return catalog.Sealed
 }
 
 // classSegments are the segments of one class.

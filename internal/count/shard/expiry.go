@@ -27,12 +27,20 @@ func (m *Machine) expire(s *state, view *control.View, final, resolved hop.Windo
 	before := s.catalog
 	through = history.Floor(through, history.Minute)
 	after := s.sealingTo(through, resolved).SealedTo(through).Expire(kept.Start, detailStart(view), math.MaxInt64)
-	m.logExpiry(view.Settings, before, after, s.live.in(0, after.Sealed).windows()+s.late.in(0, after.Start).windows())
+	m.logExpiry(view.Settings, before, after, s.expiringWindows(after))
 	s.setCatalog(after)
 	m.sweep(after)
 	if view.FinalBefore.Window() >= before.Sealed {
 		m.proposeTrim(after, view)
 	}
+}
+
+// expiringWindows counts the windows of each class that go with a new catalog, and are in no file.
+func (s *state) expiringWindows(c *history.Catalog) (windows int) {
+	for class, list := range s.lists() {
+		windows += list.in(0, class.keptFrom(c)).windows()
+	}
+	return windows
 }
 
 // detailStart returns the first window that needs to be kept apart from its hour. That is an

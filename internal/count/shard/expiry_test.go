@@ -48,6 +48,17 @@ func TestEveryDeletionOfHistoryIsLoggedOnceWithItsSetting(t *testing.T) {
 	}
 }
 
+func TestADeletionOfLateRequestsAloneIsLogged(t *testing.T) {
+	s, end, log := newScenario(t, Config{}), day+20*history.Hour, new(bytes.Buffer)
+	s.advance(end, end)
+	s.step(hop.Delta{Window: day, Kind: hop.Request, Late: true, Rows: sortedRows(flows{direct(cart, checkout): 1})})
+	s.a.config.Env = loggedEnv{s.a.config.Env, slog.New(slog.NewTextHandler(log, nil))}
+	s.settings.Retention = 5 * time.Hour
+	if s.advance(end, end); !strings.Contains(log.String(), " retention=5h0m0s files=0 bytes=0 unfiled_windows=1 ") {
+		t.Errorf("the log has %q", log)
+	}
+}
+
 func TestSettingsThatARestartedNodeReplaysDeleteNothingNewer(t *testing.T) {
 	s, end, log := twentyHours(t)
 	raised := s.settings
@@ -125,5 +136,25 @@ func TestNoReplicaDeletesForABudgetWhatTheLogHasNot(t *testing.T) {
 	s.a.Lead(true)
 	if s.advance(end, end); s.inventory().HistoryStart <= day {
 		t.Error("the leader deletes nothing")
+	}
+}
+
+func TestTheInventoryHasTheHoursOfEveryClassOfRows(t *testing.T) {
+	for kind := hop.Flow; kind.Known(); kind++ {
+		for _, d := range []hop.Delta{{}, {Late: true}, {Shelf: hop.Parked}, {Shelf: hop.Added}} {
+			s, end := newScenario(t, Config{}), day+3*history.Hour
+			if d.Late {
+				s.advance(end, end)
+			} else if d.Shelf != hop.Main {
+				s.capAt(day)
+			}
+			d.Kind, d.Window, d.Rows = kind, day+history.Hour+1, sortedRows(flows{direct(cart, checkout): 1})
+			s.step(d)
+			s.publish(end, end)
+			hours := s.inventory().Hours
+			if len(hours) != 1 || hours[0].Start != day+history.Hour || !hours[0].Flows || (hours[0].Bytes == 0) != d.Late {
+				t.Errorf("rows of the class %+v gave %+v", classOf(d), hours)
+			}
+		}
 	}
 }

@@ -14,12 +14,14 @@ type StoredHour struct {
 	Start hop.Window
 	// Bytes is at least the size of the files that begin in it, once all that is final is in files.
 	Bytes int64
-	// Flows says that it has flows, counted or late. One without may still begin a day's file.
+	// Flows says that it has records of any kind, counted or late. One without may still begin a day's file.
 	Flows bool
 }
 
-// inventoryLocked lists the hours that have final or late flows, or a file. For the final windows
+// inventoryLocked lists the hours that have final or late rows of any class, or a file. For the final windows
 // that have no file yet it makes a generous guess. After a restart or an import that may be all.
+//
+// Invariant: it walks the lists that setCatalog drops from, so no setting deletes a row that it has not listed.
 func (s *state) inventoryLocked(view *control.View) []StoredHour {
 	// As if no other window shared a file or a row: four files, each with every row twice.
 	const perWindow, perRow = 4 * 100, 4 * 2 * 8
@@ -33,16 +35,16 @@ func (s *state) inventoryLocked(view *control.View) []StoredHour {
 	}
 	// A spill file may have flows in any hour that it spans. Its size is put in the last, where it costs the most hours.
 	final := max(s.marks.final, view.FinalBefore.Window())
-	for _, p := range s.live.in(0, final) {
-		last := min(p.last(), final-1)
-		for w := history.Floor(p.window, history.Hour); w < history.Floor(last, history.Hour); w += history.Hour {
-			add(w, perWindow, true)
-		}
-		add(last, perWindow*int64(segments{p}.windows())+perRow*int64(segments{p}.length()), true)
-	}
-	for _, p := range s.late {
-		for w := history.Floor(p.window, history.Hour); w <= p.last(); w += history.Hour {
-			add(w, 0, true)
+	for class, list := range s.lists() {
+		for _, p := range list.in(0, class.cutAt(final)) {
+			last, each, rows := p.last(), int64(0), int64(0) // Late rows never go into files.
+			if !class.Late {
+				last, each, rows = min(last, final-1), perWindow, perRow*int64(segments{p}.length())
+			}
+			for w := history.Floor(p.window, history.Hour); w < history.Floor(last, history.Hour); w += history.Hour {
+				add(w, each, true)
+			}
+			add(last, each*int64(segments{p}.windows())+rows, true)
 		}
 	}
 	list := make([]StoredHour, 0, len(hours))

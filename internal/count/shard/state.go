@@ -222,13 +222,7 @@ func (s *state) setCatalog(c *history.Catalog) {
 	s.catalog = c
 	var dropped segments
 	for class, list := range s.lists() {
-		end := c.Sealed
-		if class.Late {
-			end = c.Start
-		} else if class.Shelf != hop.Main {
-			end = c.ExactBefore()
-		}
-		dropped = append(dropped, s.dropLocked(list, end)...)
+		dropped = append(dropped, s.dropLocked(list, class.keptFrom(c))...)
 	}
 	s.uncounted = slices.DeleteFunc(s.uncounted, func(list classSegments) bool { return len(list.segments) == 0 })
 	s.aside = slices.DeleteFunc(s.aside, func(list classSegments) bool { return len(list.segments) == 0 })
