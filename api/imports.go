@@ -89,6 +89,7 @@ type ImportOrigin struct {
 	Head string `json:"head,omitempty"`
 	Tail string `json:"tail,omitempty"`
 	// Middle has hashes of some pairs between those, evenly spaced, that differ in source port.
+	// For held flows it has those of single ones, up to the last. Release 0.6.0 gave them none.
 	Middle string `json:"middle,omitempty"`
 	// Fractions says that some time in the file is no whole second.
 	Fractions bool `json:"fractions,omitempty"`

@@ -99,7 +99,7 @@ A flow that was sent can't be taken back, so `--more` also holds back the end of
 | A log whose rows name their observer and have source ports | Its rows from the first that lies within a minute of the command's latest such row. Another observer may still date those calls earlier, or deny them |
 | A Hubble capture | Its flows from the first call that may still get an answer: an open handshake, or a connection with no reply in the last window |
 
-`leasemap imports` lists those flows as `held`, and their windows stay open until a command has that file again, grown, renamed or as it was. With `--skip-covered`, a later export of the log may stand in for it. That must have the held rows in their order, or at least as many rows at those times if all are later than the rows that were sent. A command that has new flows of the feed and lacks the held ones is refused, so give logs that are imported apart a feed each. Otherwise save a pipe's output in a file. If the file is gone, `leasemap imports abandon SOURCE` gives the flows up, and their windows get `flows_lost`.
+`leasemap imports` lists those flows as `held`, and their windows stay open until a command has that file again, grown, renamed or as it was. With `--skip-covered`, a later export of the log may stand in for it. That must have the held rows in their order, or, if all are later than the rows that were sent, at least as many rows at those times and [those that the record names](bugs/sniffs-2.md). A command that has new flows of the feed and lacks the held ones is refused, so give logs that are imported apart a feed each. Otherwise save a pipe's output in a file. If the file is gone, `leasemap imports abandon SOURCE` gives the flows up, and their windows get `flows_lost`.
 
 ### Unfinished imports
 

@@ -167,12 +167,23 @@ func (p *planner) noteMiddle(ctx context.Context, c *piece) error {
 			sums = append(sums, sum)
 		}
 	})
+	c.Origin.Middle = middleText(spaced(sums))
+	return err
+}
+
+func middleText(sums []uint64) string {
 	var data []byte
-	for _, sum := range spaced(sums) {
+	for _, sum := range sums {
 		data = binary.LittleEndian.AppendUint64(data, sum)
 	}
-	c.Origin.Middle = base64.RawStdEncoding.EncodeToString(data)
-	return err
+	return base64.RawStdEncoding.EncodeToString(data)
+}
+
+func middleOf(o *api.ImportOrigin) (sums []uint64) {
+	for data, _ := base64.RawStdEncoding.DecodeString(o.Middle); len(data) >= 8; data = data[8:] {
+		sums = append(sums, binary.LittleEndian.Uint64(data))
+	}
+	return sums
 }
 
 // pairsOf returns the hashes that an origin has of its import's pairs.
@@ -182,10 +193,7 @@ func pairsOf(o *api.ImportOrigin) (sums []uint64) {
 			sums = append(sums, sum)
 		}
 	}
-	for data, _ := base64.RawStdEncoding.DecodeString(o.Middle); len(data) >= 8; data = data[8:] {
-		sums = append(sums, binary.LittleEndian.Uint64(data))
-	}
-	return sums
+	return append(sums, middleOf(o)...)
 }
 
 // checkEnds refuses a file that has a pair of flows that an import's origin names: one of another

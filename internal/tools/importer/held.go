@@ -79,15 +79,11 @@ func (p *planner) addSure(ctx context.Context, c *piece) error {
 		return err
 	}
 	tail := parts[slices.Index(held, true)]
-	rest, n, sum := p.newPiece(c.file, tail, tail.ID), 0, uint64(0)
-	if err := p.set.EachFlow(ctx, tail, func(flow *wire.Flow, _ wire.Scope) {
-		if n, sum = n+1, sum+runSum(flow, n); n == 1 {
-			rest.Origin.Head = sumText(sum, "")
-		}
-	}); err != nil {
+	rest := p.newPiece(c.file, tail, tail.ID)
+	if err := p.noteHeld(ctx, rest); err != nil {
 		return err
 	}
-	rest.Origin.Tail, p.held = sumText(sum, ""), append(p.held, rest)
+	p.held = append(p.held, rest)
 	i := slices.Index(held, false)
 	if i < 0 {
 		return nil
@@ -99,6 +95,25 @@ func (p *planner) addSure(ctx context.Context, c *piece) error {
 		sure.Origin.HeldFrom, sure.watched.last, sure.resumes = from, sure.Last.UnixNano(), c.resumes
 		p.add(sure)
 	}
+	return err
+}
+
+// noteHeld gives held flows the hashes by which another export of their log is known to have them.
+func (p *planner) noteHeld(ctx context.Context, c *piece) error {
+	var (
+		n      int
+		sum    uint64
+		middle []uint64
+	)
+	err := p.set.EachFlow(ctx, c.flows, func(flow *wire.Flow, _ wire.Scope) {
+		if n == 0 {
+			c.Origin.Head = sumText(runSum(flow, 0), "")
+		} else if len(middle) < middlePairs && n >= (len(middle)+1)*(c.Flows-1)/middlePairs {
+			middle = append(middle, runSum(flow, 0))
+		}
+		n, sum = n+1, sum+runSum(flow, n)
+	})
+	c.Origin.Middle, c.Origin.Tail = middleText(middle), sumText(sum, "")
 	return err
 }
 
@@ -115,7 +130,7 @@ func (im *importer) heldFlows() (all []api.Import) {
 			}
 			place, _ := locate(f)
 			i := api.Import{Name: nameAfter(im.name, strconv.Itoa(len(all))), Feed: c.Feed, Network: c.Network, Digest: c.Digest, Flows: c.Flows, File: label(place)}
-			i.First, i.Last, i.Origin = c.First, c.Last, api.ImportOrigin{Rows: c.Origin.Rows, Sum: c.Origin.Sum, Observers: c.file.Observers, Head: c.Origin.Head, Tail: c.Origin.Tail}
+			i.First, i.Last, i.Origin = c.First, c.Last, api.ImportOrigin{Rows: c.Origin.Rows, Sum: c.Origin.Sum, Observers: c.file.Observers, Head: c.Origin.Head, Middle: c.Origin.Middle, Tail: c.Origin.Tail}
 			reach := span{c.First.UnixNano() - records.ObserverSkew, c.Last.UnixNano() + records.ObserverSkew}
 			if c.file.Observers == "" {
 				reach, i.Origin = reachOf(c), api.ImportOrigin{Rows: f.Own.Count, Sum: sumText(f.Own.First, "")}
@@ -166,6 +181,8 @@ func (p *planner) checkHeld(ctx context.Context) error {
 			step := "give this command that file too, and those that it came with"
 			if held.Origin.Observers != "" && !p.SkipCovered {
 				step += ", or give --skip-covered if this one repeats all that file's rows of those times"
+			} else if held.Origin.Observers != "" {
+				step += ", or an export that has all its rows from " + held.First.UTC().Format(time.RFC3339) + " on"
 			}
 			return fmt.Errorf("%s may go on with calls that were held back from %s, and %w; %s. If that file is gone, run leasemap imports abandon %s",
 				suspects[i].file.Name, title(held), errMayRepeat, step, held.Source)
@@ -226,21 +243,28 @@ func (p *planner) hasFileOf(ctx context.Context, held *api.Import) (found bool, 
 	return found, err
 }
 
-// repeats reports whether the command's logs stand in for the one from which some flows were held back. SkipCovered
-// is the user's word that they have the same calls at those times, so they must have at least as many rows there.
+// repeats reports whether the command's logs stand in for the one from which some flows were held back. SkipCovered is the user's word
+// that they are exports of one log, and not that this one reaches far enough. Rows that came late can make up any count, so it must
+// have the held rows that the record names: the first and last in the log's order, some between, and those with the least and greatest time.
 func (p *planner) repeats(ctx context.Context, held *api.Import) (_ bool, err error) {
 	if !p.SkipCovered || held.Origin.Observers == "" {
 		return false, nil
 	}
-	rows, times := 0, timesOf(held)
+	rows, times, lacking := 0, timesOf(held), middleOf(&held.Origin)
+	var hasHead, hasEarliest, hasLatest bool
 	for _, c := range slices.Concat(p.pieces, p.held) {
 		if c.file.Observers != "" && !c.counted && c.SameObserver(held) && timesOf(&c.Import).meets(times) && err == nil {
 			err = p.set.EachFlow(ctx, c.flows, func(flow *wire.Flow, _ wire.Scope) {
-				if times.meets(span{flow.Time, flow.Time}) {
-					rows++
+				if !times.meets(span{flow.Time, flow.Time}) {
+					return
 				}
+				sum := runSum(flow, 0)
+				rows, lacking = rows+1, slices.DeleteFunc(lacking, func(named uint64) bool { return named == sum })
+				hasHead = hasHead || sumText(sum, "") == held.Origin.Head
+				hasEarliest, hasLatest = hasEarliest || flow.Time == times.first, hasLatest || flow.Time == times.last
 			})
 		}
 	}
-	return rows >= held.Flows, err
+	hasEnds := hasHead && hasEarliest && hasLatest
+	return hasEnds && len(lacking) == 0 && rows >= held.Flows, err
 }
