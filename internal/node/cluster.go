@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -58,7 +59,9 @@ func (c cluster) Report(r control.Report, load control.Load) {
 	status := c.n.Host().Status()
 	load.Node, load.CPU, load.Uptime = uint32(status.Node), c.n.env.CPU(), c.n.env.Uptime()
 	r.DiskLasts = c.n.filling.lasts(load.Uptime, status.Disk)
-	r.ParkRoom = c.n.parkRoom(status.Disk)
+	if c.n.Version() >= compat.Second {
+		r.ParkRoom = c.n.parkRoom(status.Disk)
+	}
 	r.DiskShort, r.MaxStreams = c.n.Host().Roster().ShortOfDisk(), c.n.cfg.MaxStreams
 	if load.Uptime < time.Duration(c.n.unlabelledUntil.Load()) {
 		r.Troubles = append(r.Troubles, status.Name+": memory is tight, so no edge is labelled likely real or likely ghost")

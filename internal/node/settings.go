@@ -76,6 +76,10 @@ func (n *Node) judge(c api.SettingChange, done func(was int64, deletes string, r
 		done(0, "", refusal)
 		return
 	}
+	if setting.Since(value) > n.Version() {
+		done(0, "", api.Errorf(api.CodeInvalid, "%s can be %s only once the upgrade is finalized", c.Name, setting.Format(value)))
+		return
+	}
 	n.catchUp(func(view *control.View, refusal *api.Error) {
 		if refusal != nil {
 			done(0, "", refusal)

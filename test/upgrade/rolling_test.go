@@ -31,7 +31,7 @@ const (
 )
 
 func TestRollingThreeNodes(t *testing.T) {
-	r := startRolling(t, rollingPort, "")[0]
+	r := startRolling(t, standIn(t), rollingPort, "")[0]
 	load := startTraffic(t.Context(), []*rolled{r})
 	r.rollThereAndBack(load)
 	before := r.backUp(load)
@@ -41,8 +41,9 @@ func TestRollingThreeNodes(t *testing.T) {
 	}
 	r.start(2, r.next)
 	r.finalize()
+	r.await(nextMark)
 	after := r.backUp(load)
-	r.checkTodayIsRefused()
+	r.checkPreviousIsRefused()
 	checkTraffic(t, load)
 
 	r.fails(today(), "use a newer leasemap", "restore", after, "--check")
@@ -53,7 +54,7 @@ func TestRollingThreeNodes(t *testing.T) {
 
 // East finishes while west still runs today's program.
 func TestRollingTwoRegions(t *testing.T) {
-	regions := startRolling(t, rollingPort+400, "east", "west")
+	regions := startRolling(t, standIn(t), rollingPort+400, "east", "west")
 	load := startTraffic(t.Context(), regions)
 	for _, r := range regions {
 		r.rollThereAndBack(load)
@@ -61,7 +62,8 @@ func TestRollingTwoRegions(t *testing.T) {
 			t.Fatal("the regions speak the next format before both have it")
 		}
 		r.finalize()
-		r.checkTodayIsRefused()
+		r.await(nextMark)
+		r.checkPreviousIsRefused()
 	}
 	for _, r := range regions {
 		r.await(nextSpoken)
@@ -88,27 +90,40 @@ func (c *cluster) checkWindows(load *traffic, before time.Time) {
 	}
 }
 
-// A rolled cluster is one whose nodes change between today's program and the next.
+// releases has the programs of two, and the cluster version of the first.
+type releases struct {
+	previous, next string
+	version        int
+}
+
+// standIn returns what builds today's program and a stand-in for the next release.
+func standIn(t *testing.T) func() releases {
+	return func() releases { return releases{today(), buildNext(t), todaysVersion} }
+}
+
+// A rolled cluster is one whose nodes change between those.
 type rolled struct {
 	*cluster
-	next string
+	releases
+	// betweenNodes, unless nil, follows each node's change.
+	betweenNodes func()
 	// senders finds its own way round a node that is down, as a probe's client does.
 	senders *client.Client
 }
 
-// startRolling starts today's program, with a cluster for each name, and joins them.
-func startRolling(t *testing.T, port int, names ...string) (regions []*rolled) {
+// startRolling starts the previous program, with a cluster for each name, and joins them.
+func startRolling(t *testing.T, build func() releases, port int, names ...string) (regions []*rolled) {
 	if *agent == "" {
 		t.Skip("it needs -agent")
 	}
 	t.Parallel()
-	next := buildNext(t)
+	programs := build()
 	for i, name := range names {
-		o := local.Options{Dir: t.TempDir(), Binary: today(), Port: port + 200*i, Settings: map[string]string{"close-delay": "2s", "outage-pause": "5s"}}
+		o := local.Options{Dir: t.TempDir(), Binary: programs.previous, Port: port + 200*i, Settings: map[string]string{"close-delay": "2s", "outage-pause": "5s"}}
 		if name != "" {
 			o.Settings["region"], o.Settings["region-ranges"] = name, netip.PrefixFrom(liveAddress(i, 0, 0), 16).String()
 		}
-		r := &rolled{cluster: openCluster(t, o, &record{Port: o.Port}), next: next}
+		r := &rolled{cluster: openCluster(t, o, &record{Port: o.Port}), releases: programs}
 		r.up()
 		r.senders = must(client.New(client.Config{Nodes: r.Addrs()}))
 		t.Cleanup(r.senders.Close)
@@ -194,29 +209,32 @@ func (r *rolled) start(node int, program string) {
 		}
 		return err
 	})
-	if build := status.Nodes[node].Build; (build == nextName) != (program == r.next) {
+	if build := status.Nodes[node].Build; string(must(exec.Command(program, "--version").Output())) != fmt.Sprintln("leasemap version", build) {
 		r.t.Fatalf("node %d runs %s, and status has %q", node, program, build)
 	}
 }
 
-// rollThereAndBack leaves every node with the next program, and the cluster with today's version.
+// rollThereAndBack leaves every node with the next program, and the cluster with the previous version.
 func (r *rolled) rollThereAndBack(load *traffic) {
-	for _, program := range []string{r.next, today(), r.next} {
+	for _, program := range []string{r.next, r.previous, r.next} {
 		for node := range r.Nodes() {
 			r.stop(node)
 			r.start(node, program)
 			r.eventually(load.showsEdgesFrom(time.Now()))
+			if r.betweenNodes != nil {
+				r.betweenNodes()
+			}
 			if program == r.next && node == r.Nodes()-1 {
 				continue
 			}
-			finalize := func() error { return r.client.Finalize(r.ctx(), api.Upgrade{ClusterVersion: todaysVersion + 1}) }
+			finalize := func() error { return r.client.Finalize(r.ctx(), api.Upgrade{ClusterVersion: r.version + 1}) }
 			otherReason := func(err error) bool { return !strings.Contains(err.Error(), "upgrade it first") }
 			if err := retry(finalize, otherReason); err == nil || otherReason(err) {
-				r.t.Fatal("finalizing beside today's program gave", err)
+				r.t.Fatal("finalizing beside the previous program gave", err)
 			}
 		}
 	}
-	if r.awaitVersion(todaysVersion); r.holds(nextMark) {
+	if r.awaitVersion(r.version); r.holds(nextMark) {
 		r.t.Fatal("the next format was written before it was switched on")
 	}
 }
@@ -229,8 +247,7 @@ func (r *rolled) finalize() {
 		}
 		return err
 	})
-	r.awaitVersion(todaysVersion + 1)
-	r.await(nextMark)
+	r.awaitVersion(r.version + 1)
 }
 
 func (r *rolled) await(text string) {
@@ -277,20 +294,20 @@ func checksums(dir string) map[string]uint32 {
 	return sums
 }
 
-// checkTodayIsRefused tries it on a node's disk, on an empty one, and as a new node.
-func (r *rolled) checkTodayIsRefused() {
+// checkPreviousIsRefused tries it on a node's disk, on an empty one, and as a new node.
+func (r *rolled) checkPreviousIsRefused() {
 	const node = 1
 	r.stop(node)
 	before, members := checksums(r.DataDir(node)), r.Members()
 	serve := func(subject, data, name string) {
-		r.fails(today(), fmt.Sprintf("%s has cluster version %d", subject, todaysVersion+1),
+		r.fails(r.previous, fmt.Sprintf("%s has cluster version %d", subject, r.version+1),
 			"serve", "--data", data, "--name", name, "--listen", r.Addr(node), "--peer-listen", members[node].PeerAddr, "--peers", members[0].PeerAddr)
 	}
 	serve("the data directory", r.DataDir(node), members[node].Name)
 	serve("the cluster", r.t.TempDir(), members[node].Name)
 	serve("the cluster", r.t.TempDir(), "newcomer")
 	if !maps.Equal(before, checksums(r.DataDir(node))) {
-		r.t.Fatal("today's program has changed the disk that it refused")
+		r.t.Fatal("the previous program has changed the disk that it refused")
 	}
 	r.start(node, r.next)
 	if nodes := must(r.client.Status(r.ctx())).Nodes; len(nodes) != r.Nodes() {

@@ -18,6 +18,9 @@ const (
 // IsArray reports whether a bare CBOR value is an array.
 func IsArray(value []byte) bool { return len(value) > 0 && value[0]&majorType == shortArray }
 
+// EncodeValue returns a bare CBOR value, as a MarshalCBOR method does.
+func EncodeValue(v any) ([]byte, error) { return encoding.Marshal(v) }
+
 // DecodeValue fills v from a bare CBOR value, as an UnmarshalCBOR method gets it.
 func DecodeValue(value []byte, v any) error { return decoding.Unmarshal(value, v) }
 
@@ -41,4 +44,19 @@ func cutArray(value []byte) (count int, elements []byte, ok bool) {
 		return int(value[1]), value[2:], true
 	}
 	return 0, nil, false
+}
+
+// EncodeGrown is for the MarshalCBOR method of such a struct. It leaves out the zero fields at the end, beyond the
+// first so many, so that a release which has only those can read it for as long as the later ones are not used.
+func EncodeGrown[T any](v *T, least int) ([]byte, error) {
+	all := reflect.ValueOf(v).Elem()
+	count := all.NumField() - 1
+	for count > least && all.Field(count).IsZero() {
+		count--
+	}
+	fields := make([]any, count)
+	for i := range fields {
+		fields[i] = all.Field(i + 1).Addr().Interface()
+	}
+	return encoding.Marshal(fields)
 }

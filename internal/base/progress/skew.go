@@ -53,7 +53,10 @@ func Contradicts(clock, record, arrived hop.Time, tolerance time.Duration) bool 
 	return clock > 0 && clock.Add(tolerance) < min(record, arrived) && record <= arrived.Add(tolerance)
 }
 
-// UnmarshalCBOR also reads those of earlier releases, which end at Doubt.
+// MarshalCBOR ends at Doubt, as release 0.6.0 requires, unless the rest is in use.
+func (k Skew) MarshalCBOR() ([]byte, error) { return codec.EncodeGrown(&k, 3) }
+
+// UnmarshalCBOR also reads those that end at Doubt.
 func (k *Skew) UnmarshalCBOR(data []byte) error {
 	type fields Skew
 	return codec.DecodeGrown(data, (*fields)(k))
@@ -104,7 +107,7 @@ func (f *floor) mostOf(d *Doubt) bool {
 // A Reading is one request's evidence.
 type Reading struct {
 	Offset time.Duration
-	// Stored is the cluster's clock as it was stored, or 0 if its log does not keep SetRight.
+	// Stored is the cluster's clock as it was stored, or 0 if its log does not keep Ahead and SetRight.
 	Stored hop.Time
 	// Records has the event times to mark if the clock was off.
 	Records Span
@@ -139,7 +142,9 @@ func (k *Skew) Read(r Reading, now, tolerance time.Duration) Span {
 	case r.Repeat:
 		return Span{}
 	case r.Offset > 0:
-		*k = Skew{Ahead: r.Offset, SetRight: k.SetRight}
+		if *k = (Skew{SetRight: k.SetRight}); r.Stored != 0 {
+			k.Ahead = r.Offset
+		}
 		return r.Records
 	case k.Slow:
 		return r.Records

@@ -277,7 +277,7 @@ func records(b *wire.Batch) progress.Span {
 // The entry's clock is no earlier than the batch's arrival, so the sender's clock read at most that plus the offset.
 func (s *state) contradictsRun(src *source, r *run, b *wire.Batch, clock hop.Time) bool {
 	offset, tolerance := time.Duration(b.Clock-zeroOffset), s.Settings.ClockTolerance
-	if b.Clock >= HeldUpClock || offset >= -tolerance || b.Seq == 0 || s.Version < version7 {
+	if b.Clock >= HeldUpClock || offset >= -tolerance || b.Seq == 0 || s.Version < version8 {
 		return false
 	}
 	earlier := r.Stored.latestBefore(b.Seq)
@@ -285,13 +285,13 @@ func (s *state) contradictsRun(src *source, r *run, b *wire.Batch, clock hop.Tim
 }
 
 func (s *state) readClock(src *source, b *wire.Batch, f fate, clock hop.Time, contradicted bool) {
-	if latest := hop.Time(b.Latest); latest > clock.Add(s.Settings.ClockTolerance) && s.Version >= version7 {
+	if latest := hop.Time(b.Latest); latest > clock.Add(s.Settings.ClockTolerance) && s.Version >= version8 {
 		src.Foretold = max(src.Foretold, latest)
 	}
 	if b.Clock < 0 {
 		reading := progress.Reading{Offset: time.Duration(b.Clock - zeroOffset), Records: records(b), Repeat: !f.isNew(), Replayed: s.replaying()}
 		reading.HeldUp, reading.Measured = b.Clock == HeldUpClock, b.ClockSlow || contradicted
-		if s.Version >= version7 {
+		if s.Version >= version8 {
 			reading.Stored = clock
 		}
 		s.note(control.NewNotice(control.ClockSkew, src.Name, src.Skew.Read(reading, s.Uptime, s.Settings.ClockTolerance)))

@@ -16,8 +16,8 @@ import (
 	"github.com/leasemap/leasemap/wire"
 )
 
-// version is that of the entries and snapshots that this release writes.
-const version = version7
+// version is the latest of the entries and snapshots that this release writes.
+const version = version8
 
 // An entry's first byte says what follows, and which version's rules it is applied by. It is odd for batches.
 const (
@@ -170,6 +170,8 @@ type countCommand struct {
 	Delivered uint64
 
 	// The rest is from one control.View.
+	// Version, unless 0, is that of the rules from this entry on. It is set once the cluster has finalized its upgrade from 0.6.0.
+	Version                    int `cbor:",omitempty"`
 	At                         mark
 	CloseBefore, Final, Expiry hop.Time
 	SkipSilent                 bool

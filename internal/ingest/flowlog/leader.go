@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
@@ -230,6 +231,9 @@ func (l *leader) count(view *control.View, leases join.Leases) {
 		CloseBefore: l.closeBefore(view), Final: view.FinalBefore, Expiry: view.ExpiredBefore(),
 		SkipSilent: view.SkipSilent, Settings: view.Settings, Giving: len(l.outgoing(view)) > 0,
 		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore, StartedAt: view.StartedAt, Published: view.Caps.Settled,
+	}
+	if view.Rules >= compat.Second {
+		c.Version = version8
 	}
 	c.Expected, c.Undeclared = l.m.state.undeclared(view.Announcements, l.m.cfg.Env.Memory().Scale(maxSources))
 	c.Released = l.released(leases, view.Doubts)

@@ -32,7 +32,7 @@ type incident struct {
 
 func newIncident(t *testing.T, log int) *incident {
 	c := &incident{T: t, state: newState(log, 1), clock: 1000}
-	c.view.Settings = c.Settings
+	c.view.Settings, c.view.Version = c.Settings, version
 	c.pass(1, false)
 	return c
 }

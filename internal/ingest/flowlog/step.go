@@ -68,6 +68,7 @@ func (s *state) count(c *countCommand) bool {
 	if c.At.Position < s.At.Position || c.Shards > 0 && s.Open.Latest >= c.LayoutBefore {
 		return false
 	}
+	s.Version = max(s.Version, c.Version)
 	s.Settings, s.At, s.StartedAt, s.Undeclared = c.Settings, c.At, c.StartedAt, c.Undeclared
 	s.Notices = s.Notices.Without(func(n control.Notice) bool { return slices.Contains(c.Noted, n) })
 	before := s.Uptime

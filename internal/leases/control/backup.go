@@ -42,7 +42,7 @@ func (c *core) takeOver(e *Expected, t *tick) {
 	if c.Replacing, c.Announced = e.Replacing, nil; e.Replacing {
 		c.Restored, t.AwaitListings = true, true
 	}
-	if c.Restored && !c.beforeScopes() {
+	if c.Restored && !c.beforeTurns() {
 		c.Announced = e.LeaseSources
 	}
 }

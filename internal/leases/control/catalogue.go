@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
@@ -38,6 +39,15 @@ type catalogued struct {
 	StatedAt        hop.Time
 	// Leased says that the source has had a lease for the service. Moved says that it has none now, while another that has labelled it has.
 	Leased, Moved bool
+}
+
+// MarshalCBOR ends at StatedAt, as release 0.6.0 requires, unless the rest is in use.
+func (e catalogued) MarshalCBOR() ([]byte, error) { return codec.EncodeGrown(&e, 5) }
+
+// UnmarshalCBOR also reads those that end at StatedAt.
+func (e *catalogued) UnmarshalCBOR(data []byte) error {
+	type fields catalogued
+	return codec.DecodeGrown(data, (*fields)(e))
 }
 
 func (e catalogued) labels() api.ServiceLabels {
@@ -147,7 +157,7 @@ func (c *core) unlabel(source string) {
 // Invariant: after it, not all of a service's entries have Moved.
 func (c *core) reviewLabels() {
 	entries := c.Catalogue.Entries
-	if len(entries) == 0 || c.Catalogue.ReviewedAt != 0 && c.Uptime < c.Catalogue.ReviewedAt+reviewLabelsEvery {
+	if c.beforeTurns() || len(entries) == 0 || c.Catalogue.ReviewedAt != 0 && c.Uptime < c.Catalogue.ReviewedAt+reviewLabelsEvery {
 		return
 	}
 	c.Catalogue.ReviewedAt = c.Uptime

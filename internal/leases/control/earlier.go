@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -72,6 +73,9 @@ func (s *state) firstClaims() bool { return s.Rules < 7 }
 
 // beforeScopes reports whether it is of release 0.5.1 or earlier.
 func (s *state) beforeScopes() bool { return s.Rules < 8 }
+
+// beforeTurns reports whether it is of release 0.6.0 or earlier, or of a cluster that has yet to finalize its upgrade from that.
+func (s *state) beforeTurns() bool { return s.Rules < int(compat.Second) }
 
 // startUnsureRoutes comes before an entry with some rules. Those releases took a route for sure beside a removal.
 // Some replicas may have sealed the windows that had closed by the upgrade under them, so all must go by that there.

@@ -82,7 +82,7 @@ type Machine struct {
 
 // New returns an empty replica. Call it on the group's executor.
 func New(g Group, config Config) *Machine {
-	config.Settings, config.Backlog = config.Settings.WithDefaults(), cmp.Or(config.Backlog, DefaultBacklog)
+	config.Settings, config.Backlog = config.Settings.seeded(), cmp.Or(config.Backlog, DefaultBacklog)
 	config.Backlog.Held = config.Env.Memory().Scale(config.Backlog.Held)
 	table := lease.NewTable(config.Env.FS(), g.Dir())
 	return &Machine{group: g, config: config, memory: config.Env.Memory().Limit, core: newCore(table), archivist: newArchivist(g, config.Env, table)}

@@ -20,6 +20,9 @@ import (
 // Unless it is set, the budget is parkShare of the room that the disks have for flows. The rest is for those that have yet to settle, and for history.
 const parkShare = 0.75
 
+// firstParkBudget is that of a cluster that release 0.6.0 or an earlier one founded, until it is set.
+const firstParkBudget = 20e9
+
 // An Overflow says what happens once the park budget is used up.
 type Overflow int64
 

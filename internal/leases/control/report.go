@@ -122,6 +122,9 @@ const MaxGaps = 16
 // maxTroubles bounds the Troubles of a sum likewise.
 const maxTroubles = 10
 
+// MarshalCBOR ends at MaxStreams, as release 0.6.0 requires, unless the rest is in use.
+func (r Report) MarshalCBOR() ([]byte, error) { return codec.EncodeGrown(&r, 39) }
+
 // UnmarshalCBOR also reads the reports of earlier releases, which end at Adopted.
 func (r *Report) UnmarshalCBOR(data []byte) error {
 	type fields Report

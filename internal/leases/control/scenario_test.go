@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"testing"
 	"time"
@@ -42,6 +43,8 @@ type scenario struct {
 	capacity map[uint32]int64
 	// memory is what the node that takes the requests has for data.
 	memory int64
+	// version is the cluster's, if it is not the newest.
+	version compat.Version
 	// log is every entry so far.
 	log [][]byte
 	// around, unless nil, calls what applies each entry.
@@ -49,8 +52,10 @@ type scenario struct {
 }
 
 // newScenario starts a cluster of three logs without sources, at second 1000.
-func newScenario(tb testing.TB) *scenario {
-	s := &scenario{TB: tb, core: newCore(lease.NewTable(nil, "")), now: 1000}
+func newScenario(tb testing.TB) *scenario { return newScenarioAt(tb, compat.Newest) }
+
+func newScenarioAt(tb testing.TB, version compat.Version) *scenario {
+	s := &scenario{TB: tb, core: newCore(lease.NewTable(nil, "")), now: 1000, version: version}
 	s.board = newBoard(&s.state)
 	s.grow(3)
 	s.run(1)
@@ -115,7 +120,7 @@ func (s *scenario) sendTick() { s.commit(s.nextTick()) }
 
 func (s *scenario) nextTick() []byte {
 	t := tick{Clock: sec(s.now), Logs: uint16(len(s.logs)), Founding: 3, AwaitListings: s.Restored}
-	return entry{Rules: int(compat.Newest), Memory: s.memory, Tick: &tickEntry{Tick: t, Shards: shardCounts{Count: s.shards, Founding: 2}, Digest: s.board.digest(t.Clock)}}.encode()
+	return entry{Rules: int(cmp.Or(s.version, compat.Newest)), Memory: s.memory, Tick: &tickEntry{Tick: t, Shards: shardCounts{Count: s.shards, Founding: 2}, Digest: s.board.digest(t.Clock)}}.encode()
 }
 
 // hear gives the leader a report of the last half second, and lets it tick.

@@ -65,7 +65,7 @@ func (s Settings) WithDefaults() Settings {
 		Retention:       cmp.Or(s.Retention, 30*24*time.Hour),
 		FineRetention:   cmp.Or(s.FineRetention, 24*time.Hour),
 		HistoryBudget:   s.HistoryBudget,
-		ParkBudget:      cmp.Or(s.ParkBudget, byTheDisks),
+		ParkBudget:      cmp.Or(s.ParkBudget, firstParkBudget),
 		ParkOverflow:    cmp.Or(s.ParkOverflow, Refuse),
 		DeletedBefore:   s.DeletedBefore,
 		SummedBefore:    s.SummedBefore,
@@ -77,7 +77,7 @@ func (s Settings) WithDefaults() Settings {
 func DefaultSettings() Settings { return Settings{}.seeded() }
 
 func (s Settings) seeded() Settings {
-	s.HistoryBudget = cmp.Or(s.HistoryBudget, defaultHistoryBudget)
+	s.HistoryBudget, s.ParkBudget = cmp.Or(s.HistoryBudget, defaultHistoryBudget), cmp.Or(s.ParkBudget, byTheDisks)
 	return s.WithDefaults()
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 )
 
 // The settings whose lowering can delete history.
@@ -144,4 +145,12 @@ func (s Setting) Format(value int64) string {
 		return fmt.Sprintf("%dm", d/time.Minute)
 	}
 	return d.String()
+}
+
+// Since returns the first cluster version in which the setting can have a value.
+func (s Setting) Since(value int64) compat.Version {
+	if s.Name == ParkBudgetSetting && value == byTheDisks {
+		return compat.Second
+	}
+	return compat.First
 }

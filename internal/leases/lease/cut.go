@@ -100,7 +100,11 @@ func (t *Table) Cut(oldest Position, listed Resync) (_ Leftovers, done bool) {
 			list[i].cutAt = t.moves + 1
 		}
 	}
-	if c.squeeze(); c.Packed > t.cutting.Packed {
+	c.squeeze()
+	for i := 0; t.BeforeTurns && i < len(c.squeezed); i++ {
+		c.squeezed[i] = squeezed{Data: c.squeezed[i].Data}
+	}
+	if c.Packed > t.cutting.Packed {
 		info := segmentInfo{cutRange{t.cuts + 1, t.cuts + 1}, next.horizon, c.packed, c.squeezed}
 		if last := len(t.segments) - 1; t.cutting.Packed > 0 {
 			info.Packed, info.Squeezed, next.segments = t.segments[last].Packed, slices.Concat(t.segments[last].Squeezed, c.squeezed), t.segments[:last]

@@ -32,6 +32,9 @@ func (t *Table) oustedFrom(r *record, c terms) hop.Time {
 	return hop.Forever
 }
 
+// mayBeOusted is false for a claim with an end under the rules of release 0.6.0, which spared those.
+func (t *Table) mayBeOusted(held period) bool { return !t.BeforeTurns || held.Until == hop.Forever }
+
 // appendOustedDoubt appends the doubt on a record after a gap, if it is the newest revision of a claim that goes on past it.
 func (t *Table) appendOustedDoubt(claims []record, r *record, gap period) []record {
 	if !r.is(isClaim) || r.is(superseded) {
@@ -41,7 +44,8 @@ func (t *Table) appendOustedDoubt(claims []record, r *record, gap period) []reco
 	if last.ref != r.ref || c.Yields != yieldForGood {
 		return claims
 	}
-	if doubt := oustedDoubt(r, c.terms, gap.Until); !doubt.terms().Possible.isEmpty() && gap.Until < t.oustedFrom(r, c.terms) {
+	doubt := oustedDoubt(r, c.terms, gap.Until)
+	if possible := doubt.terms().Possible; !possible.isEmpty() && t.mayBeOusted(possible) && gap.Until < t.oustedFrom(r, c.terms) {
 		return append(claims, doubt)
 	}
 	return claims
@@ -71,7 +75,7 @@ func (t *Table) Ousted() map[string]progress.Span {
 		if !r.is(isClaim) || r.is(superseded) || r.party == 0 || r.yields() != yieldForGood {
 			continue
 		}
-		if last, c := t.store.newestRevision(&r); last.ref == r.ref {
+		if last, c := t.store.newestRevision(&r); last.ref == r.ref && t.mayBeOusted(c.Sure) {
 			if source, from := t.sources.name(r.source), t.oustedFrom(&r, c.terms); from != hop.Forever {
 				spans[source] = progress.Span{From: min(from, cmp.Or(spans[source].From, from)), To: max(c.Sure.Until, spans[source].To)}
 			}

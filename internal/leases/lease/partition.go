@@ -153,7 +153,7 @@ func (t *Table) Rebalance() {
 		added += run.end - run.first
 	}
 	t.store.added = additions{next: t.store.events}
-	if t.BeforeScopes || t.long != nil {
+	if t.BeforeTurns || t.long != nil {
 		return
 	}
 	for i, budget := 0, t.PartitionEvents+2*min(added, 8*t.PartitionEvents); i < len(t.store.list) && budget > 0; i++ {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -61,6 +62,26 @@ type squeezed struct {
 	_           struct{} `cbor:",toarray"`
 	First, Last address.Address
 	Data        []byte
+}
+
+// isBounded is false for a block that release 0.6.0 has stored, or must be able to read.
+func (b *squeezed) isBounded() bool { return b.Last != address.Address{} }
+
+// MarshalCBOR writes a block with no bounds as that release did.
+func (b squeezed) MarshalCBOR() ([]byte, error) {
+	if !b.isBounded() {
+		return codec.EncodeValue(b.Data)
+	}
+	return codec.EncodeGrown(&b, 3)
+}
+
+// UnmarshalCBOR reads either form.
+func (b *squeezed) UnmarshalCBOR(data []byte) error {
+	type fields squeezed
+	if !codec.IsArray(data) {
+		return codec.DecodeValue(data, &b.Data)
+	}
+	return codec.DecodeValue(data, (*fields)(b))
 }
 
 // A segment is a part of the archive. Only its atomic fields change.
@@ -172,7 +193,7 @@ func (s *segment) visitUnwritten(wanted func(*block) bool, visit func(packed []b
 		return nil
 	}
 	for _, b := range s.Squeezed {
-		if !wanted(&block{first: b.First, last: b.Last}) {
+		if b.isBounded() && !wanted(&block{first: b.First, last: b.Last}) {
 			continue
 		}
 		packed, err := decompressor().DecodeAll(b.Data, make([]byte, 0, blockBytes+maxRecordBytes))

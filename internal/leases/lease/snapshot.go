@@ -17,7 +17,10 @@ import (
 
 // snapshotVersion is the format of the table's part of a snapshot. Version 1 does not
 // state its own.
-const snapshotVersion = 4
+const snapshotVersion = 5
+
+// unpartitionedVersion is that of release 0.6.0, which a table keeps until it has met later rules.
+const unpartitionedVersion = 4
 
 // snapshotHeader is all of a snapshot but the services' names and then the acquires and
 // releases, which follow it.
@@ -48,6 +51,7 @@ type snapshotHeader struct {
 	Routes                      []routeRecord
 	RouteClaims                 []routeClaim      `cbor:",omitempty"`
 	Partitions                  []partitionInfo   `cbor:",omitempty"`
+	Tombstones                  []tombstone       `cbor:",omitempty"` // In version 4 only.
 	Cutting                     cutting           `cbor:",omitzero"`
 	Scopes                      map[string][]byte `cbor:",omitempty"`
 	Lags                        []Lag             `cbor:",omitempty"`
@@ -85,6 +89,12 @@ func (t *Table) Snapshot() (write func(io.Writer) error, files []string) {
 	}
 	for _, s := range stores {
 		header.Partitions = append(header.Partitions, partitionInfo{First: s.first, Events: uint32(len(s.events)), CutAt: s.cutAt, Tombstones: s.tombstones})
+	}
+	if t.BeforeTurns {
+		if len(stores) != 1 || t.IsCutting() {
+			panic("BUG: a table that has not met turns has partitions, or a cut under way")
+		}
+		header.Version, header.Partitions, header.Tombstones = unpartitionedVersion, nil, stores[0].tombstones
 	}
 	scopes := maps.Clone(t.scopes)
 	pages := make([]*NamePage, header.Services/PageNames+1)
@@ -147,6 +157,7 @@ func (t *Table) Restore(r io.Reader) error {
 		}
 	}
 	t.Abandon()
+	t.BeforeTurns = header.Version <= unpartitionedVersion
 	next.restores = t.restores + 1
 	t.mu.Lock()
 	t.replace(next)
@@ -239,10 +250,10 @@ func (h *snapshotHeader) readName(in *bufio.Reader, id int) (naming, error) {
 	return n, err
 }
 
-// readPartitions takes the events of releases up to 0.5.1 as one.
+// readPartitions takes the events of releases up to 0.6.0 as one.
 func (h *snapshotHeader) readPartitions(in *bufio.Reader, c *contents) error {
 	if len(h.Partitions) == 0 {
-		h.Partitions = []partitionInfo{{Events: h.Events, CutAt: h.Cuts}}
+		h.Partitions = []partitionInfo{{Events: h.Events, CutAt: h.Cuts, Tombstones: h.Tombstones}}
 	}
 	var list []*store
 	for _, p := range h.Partitions {
