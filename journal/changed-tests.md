@@ -358,3 +358,4 @@ Their author wrote this list. No limit, seed or fault was taken out or eased.
 | `hulls-3/claims` and `hulls-3/ports` | A retirement that gets "no answer in time" is sent again, for up to 90 s. Any other error fails | The answer says to, and the scripts are about memory. It took 1.1 s at a load of 70, and had timed out at 150 | **Weaker on speed** |
 | `.ci/run fuzz` | 30,000 inputs, and then as many as should take 8 s | [steady-6](bugs/steady-6.md) | Stricter: no failure is let pass |
 | `.ci/run short_faults` | `go test ./test/faults` left the step `test` for the stage of the other fault tests. All of those plant on four cores | Plants took every core beside running clusters | The same tests, on a quieter machine |
+| `k-26/open` | If its probes began over 0.5 s apart, it checks later windows, by the same rule | [Those have really missed calls](bugs/probes-start-apart.md) | The same if they start together. Otherwise **weaker** on the first 50 s |

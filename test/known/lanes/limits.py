@@ -104,6 +104,9 @@ def two_ports_of_an_open_connection():
         start(*python(app, text), stdout=sp.PIPE).stdout.readline()
 
     chained_ports("tcp", connect_early)
+    starts = probe_starts()
+    if max(starts) - min(starts) > 0.5:  # The first have then missed calls, and say that they are blind for up to 47 s.
+        time.sleep(max(0, max(starts) + 50 - time.time()))
     next_window()
     began = next_window()
     edges, possible, warnings = final(began, began + 19, grace=0)

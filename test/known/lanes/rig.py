@@ -163,6 +163,20 @@ def watch(*machines, flags=()):
     return probes
 
 
+def probe_starts():
+    "Waits until each probe reports calls, and returns when each began to."
+
+    def start_of(log):
+        for _ in range(600):
+            with open(f"{D}/{log}") as f:
+                if lines := [line for line in f if '"reporting calls"' in line]:
+                    return datetime.fromisoformat(json.loads(lines[0])["time"]).timestamp()
+            time.sleep(0.1)
+        raise TimeoutError(log + " did not start")
+
+    return [start_of(log) for log in os.listdir(D) if log.startswith("probe-")]
+
+
 def stamp(t):
     return datetime.fromtimestamp(t, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
 
