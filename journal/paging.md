@@ -42,7 +42,7 @@ An edge has no ports, so `unused` takes them from the outages, and counts any fa
 |---|---|---|
 | `leasemap_failing_since_timestamp_seconds` | `service`, `severity`, `root` | The start of its gravest outage. `root` is `true` only if that pages |
 | `leasemap_failing_service_info` | `service`, `team`, `tier`, `regions`, `outage`, `cause` | 1. `/?outage=ID` is that outage's page, and `cause` has its deploy or place in words |
-| `leasemap_failing_slow` | `service` | 1 if that outage is of [slow requests](../docs/access-logs.md#slow-requests) |
+| `leasemap_failing_slow` | `service` | 1 if that outage is of slow requests |
 | `leasemap_failing_expected` | `service` | 1 if all its failures are [expected](../docs/operating.md#expected-failures) |
 | `leasemap_failing_up` | | 1 if the node's answer is fresh and whole. Only then does a missing series mean that an outage is over |
 
