@@ -117,6 +117,10 @@ func (c *core) openGap(s *leaseSource, cause gapCause, in lease.Bounds, span Spa
 // Those of a source that is passed over may come long after.
 func (c *core) doubtNews(since lease.Extent) {
 	open := c.oldestFixed()
+	var revised lease.Revised
+	if !c.beforeTurns() && slices.ContainsFunc(c.Sources, func(s leaseSource) bool { return len(s.Gaps) > 0 }) {
+		revised = c.table.RevisedSince(since, open)
+	}
 	for i := range c.Sources {
 		s := &c.Sources[i]
 		c.replayNews(since, s)
@@ -127,9 +131,13 @@ func (c *core) doubtNews(since lease.Extent) {
 			}
 			for _, span := range g.Times {
 				c.doubtGap(since, s, &g, span)
+				c.noteGap(c.table.DoubtRevised(c.Position, revised, s.Name, g.In, span.From, span.To), s, g.Cause, span)
 			}
 		}
 		s.Gaps = kept
+	}
+	if len(revised) > 0 {
+		c.table.WithdrawDoubts(c.Position, revised, open)
 	}
 }
 

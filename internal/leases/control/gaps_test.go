@@ -175,3 +175,79 @@ func TestTheClientKeepsAWiderRangeOffItsScopeBetweenTenants(t *testing.T) {
 		d.wantHolders(2100, "db", "", "office", "office", "office")
 	}
 }
+
+// generateDrafts gives a range and some claims within it, first as drafts and then as their last revisions.
+func generateDrafts(rng *rand.Rand) (drafts, last []api.Claim) {
+	claim := func(n int) api.Claim {
+		from := 905 + 10*rng.IntN(8)
+		c := api.Claim{
+			Address: netip.PrefixFrom(host(byte(n%3)), 32), Workload: fmt.Sprint("w", n), Service: fmt.Sprint("s", rng.IntN(2)),
+			Sure:   between([2]int{[]int{900, from}[rng.IntN(2)], []int{1000, from + 10*(1+rng.IntN(4))}[rng.IntN(2)]}),
+			Yields: []api.Yield{"", api.YieldMeanwhile, api.YieldForGood}[rng.IntN(3)],
+		}
+		if rng.IntN(2) == 0 {
+			c.Since = c.Sure.From
+		}
+		return c
+	}
+	office := api.Claim{Address: netip.PrefixFrom(host(0), 24), Workload: "office", Service: "office", Sure: api.Period{From: at(900)}}
+	drafts, last = []api.Claim{office}, []api.Claim{office}
+	for n := range 6 {
+		draft, final := claim(n), claim(n)
+		switch rng.IntN(3) {
+		case 0:
+			final = api.Claim{Address: draft.Address, Workload: draft.Workload, Service: draft.Service}
+		case 1:
+			final = draft
+		}
+		drafts, last = append(drafts, draft), append(last, final)
+	}
+	return drafts, last
+}
+
+// Two histories differ only in the drafts that one sends, before a gap is known or after. Where the gap has no bounds, both must give the same owners.
+// And whatever the drafts, no range and no claim that yields may have what a lost tenant may have had.
+func TestADraftLeavesNoTraceInAGap(t *testing.T) {
+	named := 0
+	for seed := range uint64(400) {
+		rng := rand.New(rand.NewPCG(seed, 9))
+		drafts, last := generateDrafts(rng)
+		gap := api.LeaseRequest{Source: "sched", Open: true, Run: "r", CompleteBefore: at(900), Unwatched: between([2]int{900, 1000})}
+		if rng.IntN(2) == 0 {
+			gap.Prefixes = []netip.Prefix{drafts[1].Address, drafts[2].Address, drafts[3].Address}
+		}
+		gapFirst := rng.IntN(2) == 0
+		play := func(first []api.Claim) *scenario {
+			s := emptyCluster(t, 1000, "file", "sched")
+			if gapFirst {
+				s.send(gap)
+			}
+			epoch := s.listClaims("file", 900, first...).Epoch
+			if !gapFirst {
+				s.send(gap)
+			}
+			s.send(api.LeaseRequest{Source: "file", Epoch: epoch, Claims: last, CompleteBefore: at(900)})
+			return s
+		}
+		drafted, plain := play(drafts), play(last)
+		for n := range 3 {
+			for second := 900; second < 1000; second += 5 {
+				a := address.From(address.Shared, host(byte(n)))
+				got, _ := drafted.table.Holder(a, sec(second))
+				want, _ := plain.table.Holder(a, sec(second))
+				firm := slices.ContainsFunc(last, func(c api.Claim) bool {
+					return c.Address.Addr() == host(byte(n)) && c.Service == got.Service && c.Yields == ""
+				})
+				if got.Service != api.Unattributed {
+					named++
+				}
+				if got.Service != api.Unattributed && !firm || got.Service != want.Service && gap.Prefixes == nil {
+					t.Fatalf("seed %d: at %d s host %d is of %s, and without the drafts of %s", seed, second, n, got.Service, want.Service)
+				}
+			}
+		}
+	}
+	if named < 1000 {
+		t.Errorf("only %d answers had an owner", named)
+	}
+}

@@ -102,7 +102,7 @@ func (t *Table) doubtsOfGap(since Extent, source string, in Bounds, gap period) 
 		return claims, hides
 	}
 	archived := first && gap.From < t.horizon && t.doubts.of(source) != nil
-	parts, inRange := t.doubtsOfParts(id, in, gap, func(wide address.Address) bool { return archived || ranges[wide] })
+	parts, inRange := t.doubtsOfParts(id, in.scope().parts, gap, func(wide address.Address) bool { return archived || ranges[wide] })
 	if first {
 		claims = append(claims, parts...)
 	}
@@ -111,9 +111,9 @@ func (t *Table) doubtsOfGap(since Extent, source string, in Bounds, gap period) 
 
 // doubtsOfParts returns a doubt for each part of a gap's bounds, and whether one lies in a range that may have had an owner.
 // Such a range keeps its other addresses, so each part takes the doubt itself, whether or not the range has come yet.
-func (t *Table) doubtsOfParts(id sourceID, in Bounds, gap period, owned func(address.Address) bool) (claims []record, inRange bool) {
+func (t *Table) doubtsOfParts(id sourceID, parts []scopePart, gap period, owned func(address.Address) bool) (claims []record, inRange bool) {
 	var search []address.Address
-	for _, p := range in.scope().parts {
+	for _, p := range parts {
 		workload, doubt := lostWorkload, terms{Possible: gap.within(p.from, hop.Forever)}
 		if doubt.Possible.isEmpty() {
 			continue
@@ -140,7 +140,11 @@ func (t *Table) appendYieldingDoubt(claims []record, r *record, gap period) []re
 	if last.ref != r.ref || c.Yields == yieldNever || c.Yields >= prevail || doubt.Possible.isEmpty() {
 		return claims
 	}
-	return append(claims, doubtOf(r.addr, fmt.Sprintf("%s %x %d", lostWorkload, doubt.Since, doubt.Yields), doubt))
+	return append(claims, doubtOf(r.addr, yieldingWorkload(doubt), doubt))
+}
+
+func yieldingWorkload(doubt terms) string {
+	return fmt.Sprintf("%s %x %d", lostWorkload, doubt.Since, doubt.Yields)
 }
 
 // isSureOf reports whether a claim is sure of an address throughout a period, and is a source's own or has no since.
