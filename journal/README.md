@@ -17,7 +17,7 @@ containers, with leases up to 90 s late.
 | | [A first outage, from the README alone](first-outage.md) |
 | | [Runs of releases 0.2.0 to 0.5.1](earlier-figures.md) |
 | | [The ratio to ClickHouse, measured](against-clickhouse.md) |
-| | [The work that was set aside after 0.5.0](set-aside.md) |
+| | [The work that was set aside after 0.5.0 and 0.6.0](set-aside.md) |
 | | [Settings are replicated state](settings.md) |
 | | [Founding is a one-time act](founding.md) |
 | | [What happens once is recorded, or repaired once](one-time-acts.md) |
@@ -155,6 +155,7 @@ containers, with leases up to 90 s late.
 | | [Telling slow requests from usual ones](slow-outages.md) |
 | | [An unanswered call belongs to whoever last answered](unanswered-calls.md) |
 | | [Rolling upgrades](rolling-upgrades.md) |
+| | [Formats that had changed under 0.6.0's numbers](formats-after-0.6.0.md) |
 | | [What broke first](roots.md) |
 | | [Runs of release 0.5.0](runs-of-0.5.0.md) |
 | | [Scheduled backups to object storage](scheduled-backups.md) |
