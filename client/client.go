@@ -71,6 +71,7 @@ type Client struct {
 	// callsPublished says that the last answer to Forwards had a published port, so more queries will follow.
 	callsPublished atomic.Bool
 	staleness      staleness
+	version        versionWatch
 }
 
 // ErrClearText means that a token would cross the network without TLS.

@@ -154,6 +154,12 @@ func (p *Probe) Add(ctx context.Context, flows ...api.Flow) error {
 
 // AddRequests is Add for the lines of an access log. All else that a probe does for flows, it does for these too.
 func (p *Probe) AddRequests(ctx context.Context, requests ...api.Request) error {
+	if slices.ContainsFunc(requests, func(r api.Request) bool { return r.Interrupted || r.Stalled || r.SilentSeconds > 0 }) && !p.IsFinalized(ctx) {
+		requests = slices.DeleteFunc(slices.Clone(requests), func(r api.Request) bool { return r.Stalled })
+		for i := range requests {
+			requests[i].Interrupted, requests[i].SilentSeconds = false, 0
+		}
+	}
 	return add(ctx, p, "requests", requests, wire.RequestFrom, &p.open.requests, min(p.cfg.BatchFlows, api.MaxRequests))
 }
 

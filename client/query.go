@@ -165,7 +165,9 @@ func (c *Client) Status(ctx context.Context) (api.Status, error) {
 
 // Routing returns the cluster's nodes, and which of them leads each flow log.
 func (c *Client) Routing(ctx context.Context) (api.Routing, error) {
-	return get[api.Routing](ctx, c, routingPath, nil)
+	routing, err := get[api.Routing](ctx, c, routingPath, nil)
+	c.version.note(routing.ClusterVersion)
+	return routing, err
 }
 
 // Sources lists the sources of a kind in a state. Either may be empty, for any.

@@ -307,6 +307,7 @@ func (c *Client) routingFrom(ctx context.Context, node string) (api.Routing, err
 	if err == nil {
 		err = decodeAnswer(body, &routing)
 	}
+	c.version.note(routing.ClusterVersion)
 	// Through a tunnel on loopback, the cluster still advertises its own addresses.
 	for _, nodes := range [][]string{routing.Leaders, routing.Nodes} {
 		for i := range nodes {

@@ -24,7 +24,7 @@ The pages of formats named about half. The diff was 34,000 lines, and mostly ren
 | `catalogued` had grown, and a cut's blocks had bounds | A snapshot with teams, or with a large cut, could not be read |
 | `Report` and `Skew` had grown, and `park-budget` could be −1 | A node of 0.6.0 could not have read reports or snapshots, and would have refused all flows while any were parked |
 
-The changes to batches, steps, shards, the judge and regions are in their own pages of formats.
+The changes to batches, steps, shards, the judge and regions have [a page of their own](outages-across-an-upgrade.md).
 
 ## The decision
 

@@ -14,8 +14,8 @@ import (
 const MaxBatchBytes = 5 << 20
 
 const (
-	// version 1 has no flag but lastFlag, and version 2 none after marksFlag.
-	version = 3
+	// version 1 has no flag but lastFlag, and version 2 none after marksFlag. Only requests need version 4: see InVersion3.
+	version, version3 = 4, 3
 
 	seqAt            = 6
 	completeBeforeAt = 14
@@ -42,7 +42,7 @@ const (
 )
 
 // knownFlags has those of each version.
-var knownFlags = [version + 1]byte{1: lastFlag, 2: marksFlag<<1 - 1, 3: clockSlowFlag<<1 - 1}
+var knownFlags = [version + 1]byte{1: lastFlag, 2: marksFlag<<1 - 1, 3: clockSlowFlag<<1 - 1, 4: clockSlowFlag<<1 - 1}
 
 // leastVersion returns the first version that has all the flags.
 func leastVersion(flags byte) byte {
@@ -107,6 +107,8 @@ type Batch struct {
 	Uncounted int
 	// Requests says that each record is a [Request].
 	Requests bool
+	// Version4 says that it has that version, which no cluster takes before it has version 9.
+	Version4 bool
 
 	// content is what a retry must repeat, and body is the end of it, from the count on.
 	content, body []byte
@@ -134,7 +136,7 @@ func Parse(data []byte) (Batch, error) {
 		Source: r.take(int(le.Uint16(data[2:]))), Run: r.take(int(le.Uint16(data[4:]))), Seq: le.Uint64(data[seqAt:]),
 		CompleteBefore: int64(le.Uint64(data[completeBeforeAt:])), Clock: int64(le.Uint64(data[clockAt:])),
 		Last: flags&lastFlag != 0, Lost: uint64(le.Uint32(data[lostAt:])), marked: flags&marksFlag != 0, Requests: flags&requestsFlag != 0,
-		ClockSlow: flags&clockSlowFlag != 0,
+		ClockSlow: flags&clockSlowFlag != 0, Version4: data[0] > version3,
 	}
 	if flags&watchingFlag != 0 {
 		b.WatchingSince = r.time()

@@ -43,7 +43,11 @@ func (c *Columns) Open(b *Batch) error {
 		}
 		var ok bool
 		if rest, ok = parseColumns(stored, rest, b.Flows); ok && b.Requests {
-			rest, ok = parseColumns(c.columns[columnCount:], rest, b.Flows)
+			details := c.columns[columnCount:]
+			if !b.Version4 {
+				details, details[silentSeconds] = details[:silentSeconds], column{}
+			}
+			rest, ok = parseColumns(details, rest, b.Flows)
 		}
 		if !ok {
 			return errColumns
@@ -101,7 +105,7 @@ func (c *Columns) checkTimes(latest int64) error {
 
 func (c *Columns) checkKinds(b *Batch) error {
 	if b.Requests {
-		return c.checkRequests()
+		return c.checkRequests(b.Version4)
 	}
 	return c.checkMarks(b.Uncounted)
 }

@@ -143,7 +143,7 @@ func Restamp(batch []byte, completeBefore, clock int64) {
 // SetClockSlow sets a batch's ClockSlow in place. That is no part of its content either.
 func SetClockSlow(batch []byte) {
 	if _, err := Parse(batch); err == nil {
-		batch[0], batch[1] = version, batch[1]&knownFlags[batch[0]]|clockSlowFlag
+		batch[0], batch[1] = max(batch[0], version3), batch[1]&knownFlags[batch[0]]|clockSlowFlag
 	}
 }
 

@@ -82,6 +82,17 @@ func (r Request) API() api.Request {
 	return converted
 }
 
+func (r Request) needsVersion4() bool { return r.Interrupted || r.Stalled || r.SilentSeconds != 0 }
+
+// InVersion3 changes some requests to what release 0.6.0 would have sent, which a cluster takes before it has version 9.
+func InVersion3(requests []Request) []Request {
+	requests = slices.DeleteFunc(requests, func(r Request) bool { return r.Stalled })
+	for i := range requests {
+		requests[i].Interrupted, requests[i].SilentSeconds = false, 0
+	}
+	return requests
+}
+
 // The columns that follow a flow's in a batch of requests.
 const (
 	backendWords = iota
@@ -123,12 +134,14 @@ func (e *Encoder) AppendLog(dst []byte, h Header, requests []Request) []byte {
 	}
 	start := len(dst)
 	dst = e.append(dst, h, e.sorted)
-	if dst[start+1] |= requestsFlag; len(requests) > 0 {
-		for _, values := range d {
-			dst = e.writer.append(dst, values)
-		}
+	dst[start+1] |= requestsFlag
+	stored := d[:]
+	if dst[start] = version; !slices.ContainsFunc(requests, Request.needsVersion4) {
+		dst[start], stored = leastVersion(dst[start+1]), d[:silentSeconds]
 	}
-	dst[start] = leastVersion(dst[start+1])
+	for i := 0; i < len(stored) && len(requests) > 0; i++ {
+		dst = e.writer.append(dst, stored[i])
+	}
 	return dst
 }
 
@@ -224,7 +237,7 @@ func (c *Columns) most(column int) uint32 {
 }
 
 // checkRequests keeps every span of time from overflowing, and the other bits of a status free for later releases.
-func (c *Columns) checkRequests() error {
+func (c *Columns) checkRequests(version4 bool) error {
 	if c.flows == 0 {
 		return nil
 	}
@@ -232,7 +245,7 @@ func (c *Columns) checkRequests() error {
 	switch {
 	case c.Marked():
 		return errors.New("a request has a mark")
-	case c.most(status) >= 2*stalledBit:
+	case c.most(status) >= 2*stalledBit, !version4 && c.most(status) >= interruptedBit:
 		return errors.New("a request's status has unknown bits")
 	case max(c.most(durationHigh), c.most(precisionHigh)) > maxHigh:
 		return errors.New("a request's duration or precision is negative, or decades long")

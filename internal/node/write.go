@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -98,6 +99,9 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 	clock, known := cluster{n}.Clock()
 	if view == nil || !known {
 		return errStarting
+	}
+	if b.Version4 && n.Version() < compat.Second {
+		return api.Errorf(api.CodeInvalid, "interrupted, stalled and silent_seconds need cluster version %d; leave them out until the upgrade is finalized", compat.Second)
 	}
 	if t := hop.Time(max(b.Latest, b.CompleteBefore)); t > clock.Add(view.Settings.FutureLimit) {
 		return api.Errorf(api.CodeFutureTime, "%s is over %v ahead of the cluster's clock, %s",

@@ -26,7 +26,7 @@ type open struct {
 	Usual float64
 	// Level is the share of bad calls among the members that are hurt, or 0.
 	Level float64
-	// Shown is where its latest calls put its start as it was found. Rise is how all its calls have since shown it to have begun.
+	// Shown is where its latest calls put its start as it was found, or 0 if release 0.6.0 found it. Rise is how all its calls have since shown it to have begun.
 	Shown hop.Window
 	Rise  rise
 	// Split means that it took over from another. Floor is that one's share, if it was lower.

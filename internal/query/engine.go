@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -56,6 +57,7 @@ type Host interface {
 	Pressure() error
 	Status() replica.Status
 	Health() []string
+	Version() compat.Version
 	Roster() *roster.View
 	Leader(replica.GroupID) (replica.NodeID, bool)
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -38,6 +39,8 @@ type Reach struct {
 	// RetiredAt is 0 unless it has been given up. Running means that it has been heard from lately all the same.
 	RetiredAt hop.Time
 	Running   bool
+	// Version is the one that is spoken with it, or 0 if that is not known.
+	Version compat.Version
 	Marks
 }
 
@@ -113,6 +116,8 @@ type fleetPlan struct {
 	view   *control.View
 	only   string
 	latest bool
+	// version is the newest that every region which can be asked speaks.
+	version compat.Version
 	// callers and callees are the ends that were asked about. Only the regions know what a pattern matches, so
 	// until a reading has resolved them, each is the id of its text.
 	callers, callees askedEnd
@@ -137,11 +142,23 @@ func (d *directory) askedEnd(name, region string, labels api.Labels) askedEnd {
 // isRegional reports whether a question is to be answered from all regions.
 func isRegional(view *control.View) bool { return view != nil && view.Regions.Name != "" }
 
+func (e *Engine) fleetVersion() compat.Version {
+	v := e.cfg.Host.Version()
+	if e.cfg.Fleet != nil {
+		for _, r := range e.cfg.Fleet.Regions() {
+			if r.Problem == "" {
+				v = min(v, cmp.Or(r.Version, v))
+			}
+		}
+	}
+	return v
+}
+
 // planFleet makes p a plan about the fleet.
 func (e *Engine) planFleet(p *plan, f Filter) {
 	d := e.directories.get(e.cfg.Resume)
 	p.fleet = &fleetPlan{
-		directory: d, view: p.view, only: f.Region, latest: f.Latest,
+		directory: d, view: p.view, only: f.Region, latest: f.Latest, version: e.fleetVersion(),
 		callers: d.askedEnd(f.Caller, f.CallerRegion, f.CallerLabels), callees: d.askedEnd(f.Callee, f.CalleeRegion, f.CalleeLabels),
 	}
 	p.table, p.names, p.question.Epoch = d.table, d.table.Names(), d.epoch
@@ -220,7 +237,7 @@ func (p *plan) request() *Request {
 	}
 	// A hop may be in several regions, so none may leave any out.
 	q.Callers, q.Callees, q.Pairs, q.Limit, q.Whole = collapse.Group{}, collapse.Group{}, nil, 0, nil
-	req.Question = q.Append(nil)
+	req.Question = q.Append(nil, f.version)
 	return req
 }
 
@@ -331,7 +348,7 @@ func (e *Engine) prefetchGraph(p plan) {
 func (r *reading) answers(p *plan) bool {
 	a, b := r.question, p.question
 	a.Settled, a.Final = b.Settled, b.Final
-	return slices.Equal(a.Append(nil), b.Append(nil))
+	return slices.Equal(a.Append(nil, compat.Newest), b.Append(nil, compat.Newest))
 }
 
 func (r *reading) mergeEnding(replies []reply) *reading {

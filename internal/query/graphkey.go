@@ -16,7 +16,7 @@ func (r *Request) GraphKey() string {
 	}
 	alike := *r
 	q.Settled, q.Fixed, q.Epoch = 0, 0, 0 // A share has its own region's.
-	alike.Question, alike.Asked, alike.Now = q.Append(nil), control.Span{}, r.Now.Floor()
+	alike.Question, alike.Asked, alike.Now = q.Append(nil, r.Version()), control.Span{}, r.Now.Floor()
 	if r.AllStops { // They are read once a second.
 		alike.Now = r.Now
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
@@ -12,7 +13,7 @@ func TestOnlyRequestsForTheSameGraphShareAKey(t *testing.T) {
 	key := func(change func(*shard.Question, *Request)) string {
 		q, r := shard.Question{Kind: shard.Graph, Caller: shard.Any, Callee: shard.Any, From: 10, To: 40}, Request{Now: ago(0).Floor()}
 		change(&q, &r)
-		r.Question = q.Append(nil)
+		r.Question = q.Append(nil, compat.Newest)
 		return r.GraphKey()
 	}
 	usual := key(func(*shard.Question, *Request) {})

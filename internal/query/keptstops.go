@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -69,7 +70,7 @@ func newKeptStops(spawn func(func())) *recent[*keptStops] {
 
 // walksItself reports whether the regions are to leave a plan's stops to the asker.
 func (p *plan) walksItself() bool {
-	return p.judged && !p.regionsWalk && p.mayKeepStops() && p.now < hop.Time(p.fleet.walkUntil.Load())
+	return p.judged && p.fleet.version >= compat.Second && !p.regionsWalk && p.mayKeepStops() && p.now < hop.Time(p.fleet.walkUntil.Load())
 }
 
 // mayKeepStops reports whether a plan is about all callers of some services, in all regions and in the last minutes.

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
@@ -180,7 +181,8 @@ func (p *plan) middleboxes() []hop.ServiceID {
 
 // readEachStops passes on the stops at some middleboxes. The reading's labels then cover them.
 func (e *Engine) readEachStops(r *reading, middleboxes []hop.ServiceID, done func([]*stops)) {
-	if q := &r.question; r.allStops == nil && len(middleboxes) >= manyMiddleboxes && q.To-q.From <= maxAllStopsRange && !r.hasLoggedPart() {
+	// Only version 9 says which of a group each relay went to.
+	if q := &r.question; r.allStops == nil && e.cfg.Host.Version() >= compat.Second && len(middleboxes) >= manyMiddleboxes && q.To-q.From <= maxAllStopsRange && !r.hasLoggedPart() {
 		p := r.plan
 		p.question.Callees = collapse.NewGroup(r.middleboxes()...)
 		if p.question.Callees.Narrows() {

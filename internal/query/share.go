@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/count/collapse"
@@ -44,6 +45,9 @@ type Request struct {
 	Search    *Search         `cbor:",omitempty"`
 	Holders   *HoldersWanted  `cbor:",omitempty"`
 }
+
+// Version returns the cluster version of the request, and so of its share. Unwalked and AllStops need 9.
+func (r *Request) Version() compat.Version { return shard.VersionOf(r.Question) }
 
 // Heavy reports whether a request is about more than a few services, or reads raw flows.
 func (r *Request) Heavy() bool {
@@ -291,7 +295,7 @@ func (s *sharer) useAll(ids []hop.ServiceID) []hop.ServiceID {
 func (s *sharer) encode(part *shard.Part) []byte {
 	part.Rename(s.use)
 	part.Sort()
-	return part.Append(nil)
+	return part.Append(nil, s.req.Version())
 }
 
 // addRows adds a reading's parts as one, and the findings on them if those are wanted.
@@ -366,7 +370,7 @@ func (s *sharer) addSeries(p plan, done func(*reading)) {
 				return
 			}
 			s.addArriving(p, first, &all, func() {
-				s.share.Part = all.Append(nil)
+				s.share.Part = all.Append(nil, s.req.Version())
 				done(first)
 			})
 		})

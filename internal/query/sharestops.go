@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -124,7 +125,7 @@ func (s *sharer) addLabels(r *reading, edges []shard.Edge, links []shard.Link) {
 }
 
 func (s *sharer) encodeUncounted(r *reading, calls uncountedCalls) []byte {
-	if len(calls) == 0 {
+	if len(calls) == 0 && s.req.Version() >= compat.Second {
 		return nil
 	}
 	var part shard.Part

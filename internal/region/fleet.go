@@ -160,7 +160,7 @@ func (f *Fleet) Regions() []query.Reach {
 		reach := retiredReach(config.Name, config.RetiredAt)
 		if p := peers[config.Name]; p != nil {
 			last, err := p.heartbeat()
-			reach.Marks, reach.Problem = config.Marks, ""
+			reach.Marks, reach.Problem, reach.Version = config.Marks, "", p.spoken(last)
 			reach.AsOf = max(reach.AsOf, last.Marks.AsOf)
 			if err != nil {
 				reach.Problem = fmt.Sprintf("is out of reach (%v)", err)
@@ -210,6 +210,10 @@ func (f *Fleet) Ask(region string, request *query.Request, left func() bool, don
 	p := peers[region]
 	if p == nil {
 		done(nil, errors.New("it is no peer"))
+		return
+	}
+	if spoken := p.spoken(p.lastHeard()); request.Version() > spoken { // It was out of reach as the question began.
+		done(nil, fmt.Errorf("it speaks version %d, and the question was made for %d", spoken, request.Version()))
 		return
 	}
 	turn := p.turns.Add(1)

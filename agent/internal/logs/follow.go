@@ -90,6 +90,8 @@ type follower struct {
 	text, batch []byte
 	encoder     wire.Encoder
 	complaints  rate.Sometimes
+	// inVersion3 means that the cluster may have nodes of release 0.6.0.
+	inVersion3 bool
 }
 
 // Run follows the logs until ctx ends, or they prove to lack a needed field.
@@ -145,6 +147,7 @@ func (f *follower) follow(ctx context.Context) error {
 		if !stopping {
 			running = time.Now()
 		}
+		f.inVersion3 = !f.Client.IsFinalized(ctx)
 		more, err := f.step(stopping)
 		if f.Beat(); err != nil || stopping && (!more || time.Since(running) > spool.FlushTimeout) {
 			return err
@@ -205,6 +208,9 @@ func (f *follower) commit(header wire.Header) error {
 		f.answers.Grown, f.answersSaved = false, time.Now()
 	}
 	header.Seq, header.Lost = f.seq+1, f.lost
+	if f.inVersion3 {
+		f.requests = wire.InVersion3(f.requests)
+	}
 	f.batch = f.encoder.AppendLog(f.batch[:0], header, f.requests)
 	if err := f.spool.Add(&at, f.batch); err != nil {
 		return fmt.Errorf("spool a batch: %w", err)

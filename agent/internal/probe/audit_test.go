@@ -43,6 +43,8 @@ func (c fakeCluster) Probed(_ context.Context, q *wire.ProbedQuery) (api.ProbedA
 	return answer, c.err
 }
 
+func (fakeCluster) IsFinalized(context.Context) bool { return true }
+
 func (c fakeCluster) Forwards(_ context.Context, q *api.ForwardsQuery) (api.ForwardsAnswer, error) {
 	return probed.NewForwards(c.probes).Answer(q), c.err
 }

@@ -61,4 +61,5 @@ type Sink interface {
 type Cluster interface {
 	Probed(context.Context, *wire.ProbedQuery) (api.ProbedAnswer, error)
 	Forwards(context.Context, *api.ForwardsQuery) (api.ForwardsAnswer, error)
+	IsFinalized(context.Context) bool
 }

@@ -71,6 +71,8 @@ type playCluster struct {
 	source string
 }
 
+func (playCluster) IsFinalized(context.Context) bool { return true }
+
 func (c playCluster) Forwards(ctx context.Context, q *api.ForwardsQuery) (api.ForwardsAnswer, error) {
 	return c.client.Forwards(ctx, c.source, q)
 }

@@ -78,6 +78,8 @@ func (j *journey) Probed(_ context.Context, q *wire.ProbedQuery) (api.ProbedAnsw
 	return answer, nil
 }
 
+func (*journey) IsFinalized(context.Context) bool { return true }
+
 func (j *journey) Forwards(_ context.Context, q *api.ForwardsQuery) (api.ForwardsAnswer, error) {
 	return j.forwards.Answer(q), nil
 }

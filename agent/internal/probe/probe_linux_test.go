@@ -193,6 +193,8 @@ func (c alone) Probed(_ context.Context, q *wire.ProbedQuery) (answer api.Probed
 	return answer, nil
 }
 
+func (alone) IsFinalized(context.Context) bool { return true }
+
 func (alone) Forwards(context.Context, *api.ForwardsQuery) (api.ForwardsAnswer, error) {
 	return api.ForwardsAnswer{}, nil
 }

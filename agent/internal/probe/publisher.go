@@ -9,6 +9,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/google/renameio/v2/maybe"
@@ -40,6 +41,8 @@ type publisher struct {
 	scope api.Scope
 	sweep time.Duration
 	write func(file string, data []byte, perm fs.FileMode) error
+	// withoutOnward means that the cluster may have nodes of release 0.6.0, which refuse those marks.
+	withoutOnward atomic.Bool
 
 	mu sync.Mutex
 	// ports has the sockets that have been forwarded, and direct the calls to others.
@@ -154,7 +157,9 @@ func (p *publisher) list() (all []wire.Forward) {
 			if n := len(b.sightings); n > 0 {
 				slices.SortStableFunc(b.sightings, func(a, b wire.Sighting) int { return cmp.Compare(a.Time, b.Time) })
 				w.First, w.Last = b.sightings[0].Time, b.sightings[n-1].Time
-				w.Sightings, w.Onward = wire.PackSightings(b.sightings)
+				if w.Sightings, w.Onward = wire.PackSightings(b.sightings); p.withoutOnward.Load() {
+					w.Onward = ""
+				}
 				all = append(all, w)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -26,9 +27,9 @@ func TestAReadingGivesUpAtItsBoundsAndLeavesNoWrongDigest(t *testing.T) {
 		large.MaxRows, left.MaxRows, whole.MaxRows = side, side*side, side*side
 		asked := 0
 		left.Left = func() bool { asked++; return asked > 2 }
-		for _, q := range []Question{must(DecodeQuestion(large.Append(nil))), left} {
+		for _, q := range []Question{must(DecodeQuestion(large.Append(nil, compat.Newest))), left} {
 			read := s.read(q)
-			if part := must(DecodePart(read.Append(nil))); !part.GivenUp || len(part.Edges) > 0 {
+			if part := must(DecodePart(read.Append(nil, compat.Newest))); !part.GivenUp || len(part.Edges) > 0 {
 				t.Errorf("with room for %d rows, the part has %d", q.MaxRows, len(part.Edges))
 			}
 		}
@@ -73,7 +74,7 @@ func TestAReplicaThatLacksTheMemoryLeavesAQuestionToAnother(t *testing.T) {
 	serve := func(method uint8, maxRows int) (part Part, err error) {
 		q := callersOf(Any, day, day+12)
 		q.MaxRows = maxRows
-		s.a.Serve(method, q.Append(nil), func(reply []byte, refusal error) {
+		s.a.Serve(method, q.Append(nil, compat.Newest), func(reply []byte, refusal error) {
 			if err = refusal; err == nil {
 				part = must(DecodePart(reply))
 			}

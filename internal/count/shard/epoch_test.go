@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 )
@@ -25,7 +26,7 @@ func TestReplicaAnswersOnlyWhileItsIDsMeanWhatTheAskersDo(t *testing.T) {
 		}
 		q := callersOf(checkout, day, day+1)
 		q.Epoch = c.asker
-		q, err := DecodeQuestion(q.Append(nil))
+		q, err := DecodeQuestion(q.Append(nil, compat.Newest))
 		if err != nil {
 			t.Fatal(err)
 		}

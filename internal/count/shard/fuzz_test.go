@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/count/collapse"
@@ -14,13 +15,13 @@ import (
 func FuzzDecodePart(f *testing.F) {
 	edge := Edge{Pair: NewPair(cart, checkout), Via: collapse.NewVia(gatewayID), Counts: Counts{Total: hop.Count{Flows: 9, Failed: 1}.In(day), Provisional: 2}, Confirmed: true}
 	f.Add((&Part{Edges: []Edge{edge}, Links: LinksOf([]Edge{edge}), Hops: []Hop{{Key: 7}},
-		Vouched: []PairPath{{Pair: 1}, {Pair: 5}}, Points: []hop.Count{{Flows: 4}, {}}, Earlier: []Sighting{{Pair: 3, Last: day}}}).Append(nil))
+		Vouched: []PairPath{{Pair: 1}, {Pair: 5}}, Points: []hop.Count{{Flows: 4}, {}}, Earlier: []Sighting{{Pair: 3, Last: day}}}).Append(nil, compat.Newest))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		part, err := DecodePart(data)
 		if err != nil {
 			return
 		}
-		if again := must(DecodePart(part.Append(nil))); !reflect.DeepEqual(part, again) {
+		if again := must(DecodePart(part.Append(nil, compat.Newest))); !reflect.DeepEqual(part, again) {
 			t.Fatalf("%+v comes back as %+v", part, again)
 		}
 	})
@@ -28,7 +29,7 @@ func FuzzDecodePart(f *testing.F) {
 
 func TestARowFromBeforeAllTimeIsMalformed(t *testing.T) {
 	in := func(w hop.Window) Edge { return Edge{Pair: Pair(w), Counts: Counts{Total: hop.Count{Flows: 9}.In(w)}} }
-	data := (&Part{Edges: []Edge{in(day), in(day + 1)}}).Append(nil)
+	data := (&Part{Edges: []Edge{in(day), in(day + 1)}}).Append(nil, compat.Newest)
 	newest := binary.AppendUvarint(nil, uint64(day+1))
 	if part, err := DecodePart(bytes.Replace(data, newest, []byte{0}, 1)); err == nil {
 		t.Errorf("got %+v", part)
@@ -61,8 +62,8 @@ func FuzzRestore(f *testing.F) {
 }
 
 func FuzzQuestion(f *testing.F) {
-	f.Add(callersOf(checkout, day, day+6).Append(nil))
-	f.Add(Question{Caller: Any, Callee: Any, To: day + 6, Step: 8640, Kind: Series, Pairs: []Pair{1, 2}}.Append(nil))
+	f.Add(callersOf(checkout, day, day+6).Append(nil, compat.Newest))
+	f.Add(Question{Caller: Any, Callee: Any, To: day + 6, Step: 8640, Kind: Series, Pairs: []Pair{1, 2}}.Append(nil, compat.Newest))
 	r := seededReplica(f)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		q, err := DecodeQuestion(data)

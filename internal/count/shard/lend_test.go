@@ -3,6 +3,7 @@ package shard
 import (
 	"testing"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -19,11 +20,11 @@ func TestANewShardFollowsAProxyOnTheHabitsOfTheFirst(t *testing.T) {
 	first.count(day+9, flows{usualHop: 1})
 	first.advance(day+12, day+12)
 	lent := first.read(q.RecentBackendsQuestion())
-	q.Habits = must(DecodePart(lent.Append(nil))).Habits
+	q.Habits = must(DecodePart(lent.Append(nil, compat.Newest))).Habits
 
 	added := newScenario(t, Config{})
 	added.layout = layout
 	added.count(day+20, flows{intoProxy: 7, usualHop: 6, ghostHop: 1})
 	added.advance(day+12, day)
-	added.wantEdges(added.read(must(DecodeQuestion(q.Append(nil)))).Edges, followed)
+	added.wantEdges(added.read(must(DecodeQuestion(q.Append(nil, compat.Newest)))).Edges, followed)
 }

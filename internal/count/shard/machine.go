@@ -300,7 +300,7 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 			reply(nil, err)
 			return
 		}
-		reply(part.Append(nil), nil)
+		reply(part.Append(nil, VersionOf(request)), nil)
 	})
 }
 

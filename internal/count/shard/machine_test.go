@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -304,7 +305,7 @@ func TestSnapshotIsOfTheMomentItWasTaken(t *testing.T) {
 func TestServeAnswersAsReadDoes(t *testing.T) {
 	s := sealedScenario(t)
 	var part Part
-	s.a.Serve(MethodRead, callersOf(checkout, day, day+6).Append(nil), func(reply []byte, err error) {
+	s.a.Serve(MethodRead, callersOf(checkout, day, day+6).Append(nil, compat.Newest), func(reply []byte, err error) {
 		part = must(DecodePart(must(reply, err)))
 	})
 	s.world.Run(time.Second)

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/count/collapse"
@@ -335,7 +336,7 @@ func (tr *trial) check(q Question) {
 	}
 	var parts []Part
 	for _, s := range tr.shards {
-		part, err := s.Read(must(DecodeQuestion(q.Append(nil))))
+		part, err := s.Read(must(DecodeQuestion(q.Append(nil, compat.Newest))))
 		if err != nil {
 			tr.Fatalf("%+v: %v", q, err)
 		}
@@ -344,7 +345,7 @@ func (tr *trial) check(q Question) {
 				tr.Fatalf("%+v: edges are out of order: %+v", q, edges)
 			}
 		}
-		parts = append(parts, must(DecodePart(part.Append(nil))))
+		parts = append(parts, must(DecodePart(part.Append(nil, compat.Newest))))
 		tr.checkUnrelated(q, s)
 	}
 	if q.Kind == Edges && q.AllCallers() && q.AllCallees() {
@@ -385,12 +386,12 @@ func (tr *trial) checkUnrelated(q Question, s *trialShard) {
 		return
 	}
 	sent := must(s.read(q, true))
-	got := must(DecodePart(sent.Append(nil)))
+	got := must(DecodePart(sent.Append(nil, compat.Newest)))
 	if got.LeaveOutUnrelated(Moves{0}); slices.Equal(got.Moves, sent.Moves) {
 		return
 	}
 	got.Unrelated, q.Moves = nil, got.Moves
-	if want := must(s.Read(q)); !bytes.Equal(got.Append(nil), want.Append(nil)) {
+	if want := must(s.Read(q)); !bytes.Equal(got.Append(nil, compat.Newest), want.Append(nil, compat.Newest)) {
 		tr.Fatalf("%+v without %+v\n got %+v\nwant %+v", q, sent.Unrelated, got, want)
 	}
 }
@@ -435,8 +436,8 @@ func (tr *trial) checkBusiest(q Question, parts []Part) {
 		slices.Sort(want.Parties)
 		want.Parties = slices.Compact(want.Parties)
 
-		read := must(s.Read(must(DecodeQuestion(q.Append(nil)))))
-		read = must(DecodePart(read.Append(nil)))
+		read := must(s.Read(must(DecodeQuestion(q.Append(nil, compat.Newest)))))
+		read = must(DecodePart(read.Append(nil, compat.Newest)))
 		got := Part{Totals: read.Totals, Hops: read.Hops, LateHops: read.LateHops, Unlisted: read.Unlisted, Parties: read.Parties}
 		if !reflect.DeepEqual(got, want) {
 			tr.Fatalf("%+v\n got %+v\nwant %+v", q, got, want)
@@ -476,7 +477,7 @@ func (tr *trial) checkGraph(q Question, parts []Part) {
 	var graphs []Part
 	for i, s := range tr.shards {
 		graph, edges := must(s.Read(q)), parts[i]
-		graph = must(DecodePart(graph.Append(nil)))
+		graph = must(DecodePart(graph.Append(nil, compat.Newest)))
 		graphs = append(graphs, graph)
 		got, want := map[Link]Link{}, map[Link]Link{}
 		add := func(to map[Link]Link, l Link) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
@@ -151,14 +152,14 @@ func (tr *viewTrial) compareAllStops(q Question, own []Part) {
 	}
 	for i, s := range tr.shards {
 		read := must(s.Read(q))
-		all := must(DecodePart(read.Append(nil)))
+		all := must(DecodePart(read.Append(nil, compat.Newest)))
 		all.Relayers = nil
 		for _, relay := range all.Relayed {
 			if relay.Callee() == m {
 				all.Relayers = append(all.Relayers, relay.Caller())
 			}
 		}
-		if got, want := share(all), share(must(DecodePart(own[i].Append(nil)))); got != want {
+		if got, want := share(all), share(must(DecodePart(own[i].Append(nil, compat.Newest)))); got != want {
 			tr.differences = append(tr.differences, fmt.Sprintf("%+v\n got %s\nwant %s", q, got, want))
 		}
 	}

@@ -74,8 +74,8 @@ type leader struct {
 	// lookedAt is when it last looked for released machines, and looked how many sources it has gone through.
 	lookedAt time.Duration
 	looked   int
-	// portsFrom is the state's, for the workers.
-	portsFrom atomic.Int64
+	// portsFrom and ipsFrom are the state's, for the workers.
+	portsFrom, ipsFrom atomic.Int64
 	// partitions are by node.
 	partitions map[string]partition
 }
@@ -85,11 +85,16 @@ func newLeader(m *Machine) *leader {
 	l.since, l.intake.memory = l.now(), m.cfg.Env.Memory()
 	l.holder.limit = int64(l.intake.memory.Scale(maxHeld))
 	l.newestLayout.Store(new(hop.Layout))
-	l.portsFrom.Store(int64(m.state.portsFrom()))
+	l.shareStarts()
 	l.intake.l, l.corrections.l, l.notebook.l, l.parking.l = l, l, l, l
 	l.intake.own(&m.state.Owned)
 	l.delivery = newDelivery(l)
 	return l
+}
+
+func (l *leader) shareStarts() {
+	l.portsFrom.Store(int64(l.m.state.portsFrom()))
+	l.ipsFrom.Store(int64(cmp.Or(l.m.state.IPsFrom, hop.Forever)))
 }
 
 func (l *leader) stop() {

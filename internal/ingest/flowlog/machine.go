@@ -146,7 +146,7 @@ func (m *Machine) Apply(index uint64, data []byte) []byte {
 	switch {
 	case c.Count != nil && m.state.count(c.Count), c.Move != nil && m.state.move(c.Move), c.Park != nil && m.state.park(c.Park):
 		if m.tendLedger(); l != nil {
-			l.portsFrom.Store(int64(m.state.portsFrom()))
+			l.shareStarts()
 		}
 		if l != nil && l.workers != nil {
 			l.deliver(m.state.lastStep())

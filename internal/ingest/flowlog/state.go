@@ -19,11 +19,13 @@ const maxNotices = 256
 
 // state is what a flow log replicates. It does no I/O, and changes only by entries.
 type state struct {
-	// Version is that of the rules in force: 0 while version 1 is replayed, then 3 to 6, and 7 from this release's first entry.
+	// Version is that of the rules in force: 0 while version 1 is replayed, then 3 to 7, and 8 once the cluster has version 9.
 	Version  int `cbor:",omitempty"`
 	Settings control.Settings
 	// PortsFrom is the start of the first window after all that earlier versions counted. Only those from it on have rows by port.
 	PortsFrom hop.Time `cbor:",omitempty"`
+	// IPsFrom is the same for rows by IP, or 0 until the first count of version 8.
+	IPsFrom hop.Time `cbor:",omitempty"`
 	// The Timekeeper reads the cluster's clock at each count.
 	progress.Timekeeper
 	// StartedAt is the cluster's start, if control knows it.

@@ -69,6 +69,9 @@ func (s *state) count(c *countCommand) bool {
 		return false
 	}
 	s.Version = max(s.Version, c.Version)
+	if s.Version >= version8 && s.IPsFrom == 0 {
+		s.beginIPs(c)
+	}
 	s.Settings, s.At, s.StartedAt, s.Undeclared = c.Settings, c.At, c.StartedAt, c.Undeclared
 	s.Notices = s.Notices.Without(func(n control.Notice) bool { return slices.Contains(c.Noted, n) })
 	before := s.Uptime

@@ -54,6 +54,18 @@ func (s *state) portsFrom() hop.Time {
 	return s.PortsFrom
 }
 
+// beginIPs sets IPsFrom past every record that an earlier count can have had, so that no move takes back a row that was never added.
+func (s *state) beginIPs(c *countCommand) {
+	if s.IPsFrom = 1; s.lastStep().Number == 0 {
+		return
+	}
+	latest := max(s.Clock, c.Clock).Add(max(s.Settings.FutureLimit, c.Settings.FutureLimit))
+	for i := range s.Blocks {
+		latest = max(latest, s.Blocks[i].Latest)
+	}
+	s.IPsFrom = latest.Window().End()
+}
+
 // doubtUncompared ends the trust in repeats of the batches whose checksums earlier versions dropped, since their flows may be others.
 func (s *state) doubtUncompared() {
 	for _, src := range s.Sources {

@@ -82,6 +82,7 @@ func (w *worker) seek(v lease.Position) {
 	}
 	w.joiner.Seek(lease.Position(w.team.oldest.Load()), v, settled)
 	w.joiner.CountPortsFrom(hop.Time(w.l.portsFrom.Load()))
+	w.joiner.CountIPsFrom(hop.Time(w.l.ipsFrom.Load()))
 	w.position.Store(uint64(v))
 	if w.changes.Store(int64(w.joiner.Changes())); w.joiner.Changes() < join.ManyChanges {
 		w.endBulkTurn()

@@ -9,6 +9,9 @@ import (
 // Bad calls are counted again by the callee's IP, and not by its lease's labels. So such a row
 // moves only when the callee does, and a late or changed label needs no correction.
 
+// CountIPsFrom is CountPortsFrom for rows by IP.
+func (j *Joiner) CountIPsFrom(from hop.Time) { j.mover.ipsFrom = from }
+
 // A failedAt is a failed flow with its row of hop.FailedAt.
 type failedAt struct {
 	window hop.Window
@@ -28,7 +31,7 @@ func hasIP(callee hop.Party) bool {
 // appendFailedAt appends a flow that has been found, if it has a row with this callee.
 func (m *mover) appendFailedAt(dst []failedAt, f *flow, callee hop.Party) []failedAt {
 	t := m.book[f.code()]
-	if !isFailure(t.marks()) || f.time < m.portsFrom || !hasIP(callee) {
+	if !isFailure(t.marks()) || f.time < max(m.portsFrom, m.ipsFrom) || !hasIP(callee) {
 		return dst
 	}
 	var spare address.Address

@@ -87,6 +87,9 @@ func newTrial(t *testing.T, seed uint64, seen *coverage) *trial {
 	if seed%5 == 4 { // An earlier release counted some.
 		c.leases.portsFrom = (epoch + c.length/2).Floor()
 	}
+	if seed%5 >= 3 { // Or release 0.6.0 did.
+		c.leases.ipsFrom = (epoch + c.length*2/3).Floor()
+	}
 	c.joiner = New(c.leases, c.disk, "index")
 	return c
 }
@@ -160,6 +163,7 @@ func (c *trial) batches(flows, ports int) (batches []sent) {
 func (c *trial) seek(v lease.Position) {
 	c.joiner.Seek(slices.Min(append(c.at, v)), v, c.settled)
 	c.joiner.CountPortsFrom(c.leases.portsFrom)
+	c.joiner.CountIPsFrom(c.leases.ipsFrom)
 }
 
 func (c *trial) move(i int) {

@@ -32,10 +32,10 @@ type handover struct {
 type model struct {
 	events []handover
 	// byAddress has the same in order of time, and then of position.
-	byAddress map[address.Address][]handover
-	networks  map[string]address.Network
-	horizon   hop.Time
-	portsFrom hop.Time
+	byAddress          map[address.Address][]handover
+	networks           map[string]address.Network
+	horizon            hop.Time
+	portsFrom, ipsFrom hop.Time
 	// While it is broken, no span can be read. Reads and spansRead count the work asked of it.
 	broken           bool
 	reads, spansRead int
@@ -256,7 +256,7 @@ func (m *model) joinByPort(t totals, when hop.Time, caller, callee hop.Party, to
 			add(hop.Relayed, caller, callee, c)
 		}
 	}
-	if c.Failed > 0 && callee.Service() != hop.Unattributed && callee.Role() != hop.VirtualIP {
+	if c.Failed > 0 && when >= m.ipsFrom && callee.Service() != hop.Unattributed && callee.Role() != hop.VirtualIP {
 		t.add(row{deltaKey{window: when.Window(), kind: hop.FailedAt}, hop.IPKey(hop.HashIP(to.IP), callee, port)}, hop.Count{Flows: 1})
 	}
 	if c.Failed == 0 || callee.Service() != hop.Unattributed {

@@ -22,8 +22,8 @@ type mover struct {
 	suspects suspects
 	sieve    sieve
 	memo     memo
-	// portsFrom is the joiner's. See CountPortsFrom.
-	portsFrom hop.Time
+	// portsFrom and ipsFrom are the joiner's. See CountPortsFrom.
+	portsFrom, ipsFrom hop.Time
 
 	// found has flows that are yet to be judged. They refer to wide and book, and each one's
 	// time may be up to blur later than it says.
@@ -88,8 +88,8 @@ func (j *Joiner) Move(t *Tally, b Block, from lease.Position) error {
 		t.addFailedAt(m.failing, 1)
 		t.add(m.retracted, -1)
 		t.add(m.asserted, 1)
-		t.addRequests(m.retractedRequests, -1, false)
-		t.addRequests(m.assertedRequests, 1, false)
+		t.addRequests(m.retractedRequests, -1, false, m.ipsFrom)
+		t.addRequests(m.assertedRequests, 1, false, m.ipsFrom)
 	}
 	return j.owners.err
 }

@@ -129,7 +129,7 @@ func (j *Joiner) noteFailures(t *Tally, flows []flow, hops []hop.Key) {
 			continue
 		}
 		to, callee, port := j.addressOf(flows[i].ends[destination], &spare), hops[i].Callee(), uint16(j.decoder.ports[i])
-		if hasIP(callee) {
+		if hasIP(callee) && flows[i].time >= j.mover.ipsFrom {
 			j.failures = append(j.failures, failedAt{flows[i].time.Window(), hop.IPKey(hop.HashIP(to.IP), callee, port)})
 		}
 		if j.owners.leases.IsNobody(callee.Service()) {

@@ -170,7 +170,7 @@ func (j *joinedRequest) set(r *request, wide wideAddresses, owners *[requestEnds
 // countRequests adds a batch's requests to t, and to the indexer unless they are late.
 func (j *Joiner) countRequests(t *Tally, b *wire.Batch, p Period, late bool) {
 	for requests, joined := range j.joinRequests(b, p) {
-		if t.addRequests(joined, 1, late); !late {
+		if t.addRequests(joined, 1, late, j.mover.ipsFrom); !late {
 			j.indexer.requests.add(requests, j.decoder.wide)
 		}
 	}
@@ -284,7 +284,7 @@ func (m *mover) judgeSuspects(requests []request, wide wideAddresses) {
 }
 
 // addRequests adds n for each request. They may be in any order.
-func (t *Tally) addRequests(all []joinedRequest, n int64, late bool) {
+func (t *Tally) addRequests(all []joinedRequest, n int64, late bool, ipsFrom hop.Time) {
 	var spare [chunkFlows]joinedRequest
 	for requests := range slices.Chunk(all, chunkFlows) {
 		for len(requests) > 0 {
@@ -300,6 +300,9 @@ func (t *Tally) addRequests(all []joinedRequest, n int64, late bool) {
 				} else {
 					rest = append(rest, *r)
 				}
+			}
+			if late || window.Start() < ipsFrom {
+				lists[erredAt] = lists[erredAt][:0]
 			}
 			t.addRequestKeys(deltaKey{window: window, late: late, via: via, grade: grade}, n)
 			requests = rest
@@ -323,9 +326,7 @@ func (t *Tally) addRequestKeys(of deltaKey, n int64) {
 			key.grade = 0
 		}
 		if s.kind == hop.ErredAt {
-			if key.via = 0; of.late {
-				continue
-			}
+			key.via = 0
 		}
 		if c := &t.counters(key)[s.measure]; n == 1 && !of.late {
 			c.count(keys)

@@ -128,7 +128,7 @@ func (m *model) joinRequests(t totals, b sent, late bool) {
 			continue
 		}
 		backend := owner(r.Backend)
-		t.addByIP(&r, backend, failed, late)
+		t.addByIP(&r, backend, failed && ended >= m.ipsFrom, late)
 		if add(hop.Request, via, hop.NewKey(client, backend, r.BackendPort), failed); r.Upstream != 0 && backend.Service() != hop.Unattributed {
 			add(hop.Served, via, hop.UpstreamKey(backend, r.Upstream), false)
 		}

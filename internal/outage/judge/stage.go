@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -35,6 +36,7 @@ type Cluster interface {
 	// Clock returns the cluster's, or 0.
 	Clock() hop.Time
 	Role() Role
+	Version() compat.Version
 	// Submit logs an entry in the group, and Call asks a replica's Machine.
 	Submit(entry []byte, done func([]byte, error))
 	Call(to replica.Target, request []byte, done func([]byte, error))

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
@@ -183,7 +184,7 @@ func TestAStoredBookGoesOnAsItWouldHave(t *testing.T) {
 			t.Fatalf("after %d windows the stored book has other outages", at-first)
 		}
 		var data bytes.Buffer
-		err := stored.Encode(&data)
+		err := stored.Encode(&data, compat.Newest)
 		if err == nil {
 			stored, err = DecodeState(&data)
 		}
@@ -225,7 +226,7 @@ func BenchmarkWindow(b *testing.B) {
 	f := newFleet(b, 9000, 3)
 	state, at := f.state(b, 12), first+12
 	var data bytes.Buffer
-	if err := state.Encode(&data); err != nil {
+	if err := state.Encode(&data, compat.Newest); err != nil {
 		b.Fatal(err)
 	}
 	b.Run("read", func(b *testing.B) {

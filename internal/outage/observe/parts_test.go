@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/outage"
 )
 
@@ -20,7 +21,7 @@ func TestWindowsAreJudgedAlikeInParts(t *testing.T) {
 			open, final = final.Step(f.input(t, at, outage.Open)), final.Step(f.input(t, at, outage.Final))
 			told[i].Write(codec.Append(nil, [][]outage.Record{open.Ongoing(), open.Ended(), final.Ongoing(), final.Ended()}))
 		}
-		if in := f.input(t, first, outage.Open); final.Encode(&told[i]) != nil || len(divide(in.count, len(in.parties), func(p int) uint32 { return in.starts[p].rows })) > 2 != (i == 1) {
+		if in := f.input(t, first, outage.Open); final.Encode(&told[i], compat.Newest) != nil || len(divide(in.count, len(in.parties), func(p int) uint32 { return in.starts[p].rows })) > 2 != (i == 1) {
 			t.Fatalf("with parts of %d rows, it was not divided as meant", rows)
 		}
 	}

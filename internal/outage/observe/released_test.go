@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
@@ -80,7 +81,7 @@ func TestOutageOfReleasedAddressesLastsAsLongAsTheirCallsFail(t *testing.T) {
 func stored(t *testing.T, state *State) *State {
 	t.Helper()
 	var data bytes.Buffer
-	err := state.Encode(&data)
+	err := state.Encode(&data, compat.Newest)
 	if err == nil {
 		state, err = DecodeState(&data)
 	}

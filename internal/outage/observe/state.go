@@ -11,6 +11,7 @@ import (
 	"sync"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/outage"
@@ -55,9 +56,9 @@ type recalled struct {
 // judged is a service's state after some window, as it is stored.
 type judged struct {
 	Name  Name
-	State outage.Packed
-	Trace outage.Trace `cbor:",omitzero"`
-	Many  bool         `cbor:",omitempty"`
+	State outage.Packed `cbor:"Packed"`
+	Trace outage.Trace  `cbor:",omitzero"`
+	Many  bool          `cbor:",omitempty"`
 	// Last is its latest window with calls, and CoarseBefore the end of the latest that was an hour's.
 	Last, CoarseBefore hop.Window `cbor:",omitempty"`
 
@@ -326,8 +327,14 @@ type stateHead struct {
 	Tenancies []tenancy       `cbor:",omitempty"`
 }
 
-// Encode writes a state whose last input was final.
-func (b *State) Encode(w io.Writer) error {
+// A storedService is one in a book. Release 0.6.0 reads and writes only Version8, and drops the packed state and the trace.
+type storedService struct {
+	*judged
+	Version8 *outage.Version8 `cbor:"State,omitempty"`
+}
+
+// Encode writes a state whose last input was final, for a cluster of some version.
+func (b *State) Encode(w io.Writer, v compat.Version) error {
 	if b == nil {
 		b = new(State)
 	}
@@ -337,8 +344,14 @@ func (b *State) Encode(w io.Writer) error {
 		_, _ = out.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(data))), data...)) // Flush returns the first error.
 	}
 	write(stateHead{b.end, len(b.services), slices.SortedFunc(maps.Values(b.recentBackends), func(g, h recentBackend) int { return g.Door.compare(h.Door) }), b.trails, b.lost, b.tenancies})
+	var packer outage.Packer
 	for _, s := range b.services {
-		write(s.judged)
+		own := storedService{judged: s.judged}
+		if v < compat.Second {
+			state := packer.Unpack(&s.State)
+			own.Version8 = state.Version8()
+		}
+		write(own)
 	}
 	return out.Flush()
 }
@@ -364,12 +377,17 @@ func DecodeState(r io.Reader) (*State, error) {
 	for _, h := range head.Habits {
 		b.recentBackends[h.Door] = h
 	}
+	var packer outage.Packer
 	for range head.Services {
-		s := new(judged)
-		if err := read(s); err != nil {
+		s := storedService{judged: new(judged)}
+		if err := read(&s); err != nil {
 			return nil, err
 		}
-		b.services = append(b.services, service{judged: s})
+		if s.Version8 != nil && s.State.Live == nil && s.State.Data == nil {
+			state := s.Version8.State(head.End)
+			s.State = packer.Pack(&state)
+		}
+		b.services = append(b.services, service{judged: s.judged})
 	}
 	return b, nil
 }

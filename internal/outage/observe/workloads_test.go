@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -88,7 +89,7 @@ func TestALostZoneIsNamedWhetherOrNotTheStateWasStored(t *testing.T) {
 	var state *State
 	for at := first; at < first+16; at++ {
 		var data bytes.Buffer
-		err := state.Step(f.input(t, at, outage.Final)).Encode(&data)
+		err := state.Step(f.input(t, at, outage.Final)).Encode(&data, compat.Newest)
 		if err == nil {
 			state, err = DecodeState(&data)
 		}
@@ -139,7 +140,7 @@ func BenchmarkCauses(b *testing.B) {
 	}{{"healthy", 11}, {"lost-zone", 14}} {
 		state, at := f.state(b, c.windows), first+c.windows
 		var data bytes.Buffer
-		if err := state.Encode(&data); err != nil {
+		if err := state.Encode(&data, compat.Newest); err != nil {
 			b.Fatal(err)
 		}
 		in := f.input(b, at, outage.Final)

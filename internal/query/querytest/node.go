@@ -2,12 +2,14 @@
 package querytest
 
 import (
+	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -31,12 +33,14 @@ func Ago(seconds int) hop.Time { return hop.At(Now.Add(-time.Duration(seconds) *
 // A Node is a query.Node and a query.Host. It starts healthy, settled up to 100 s
 // ago and final up to 120 s ago. Tests change its fields before they ask.
 type Node struct {
-	Control  *control.View
-	Table    *lease.Table
-	Parts    []Shard
-	Sources  []api.Source
-	Raw      join.Samples
-	Verdicts baseline.Verdicts
+	// ClusterVersion is the newest if it is 0.
+	ClusterVersion compat.Version
+	Control        *control.View
+	Table          *lease.Table
+	Parts          []Shard
+	Sources        []api.Source
+	Raw            join.Samples
+	Verdicts       baseline.Verdicts
 	// Records, unless nil, are the judge's. It has got as far as Judged says or, if that is nil, as far as any question needs.
 	Records []outage.Record
 	Judged  *judge.Need
@@ -258,3 +262,6 @@ func (n *Node) Roster() *roster.View {
 
 // Leader implements query.Host.
 func (n *Node) Leader(replica.GroupID) (replica.NodeID, bool) { return 1, true }
+
+// Version implements query.Host.
+func (n *Node) Version() compat.Version { return cmp.Or(n.ClusterVersion, compat.Newest) }
