@@ -36,6 +36,7 @@ and show errors that no connection does.
 A FILE may be a pattern in quotes, which is matched again as files come and go. Reading
 begins at each file's end, and goes on from DIR after a restart. Each line counts once
 through rotation and crashes. Lines that are missed put a notice on their windows.
+After a stop, windows wait for the reader as they do after a crash.
 
 Lines that are left out are counted by reason, and reported on standard error. If the
 format of every log lacks a needed field, it stops, and prints the configuration to add.`,
@@ -70,6 +71,7 @@ format of every log lacks a needed field, it stops, and prints the configuration
 	flags.StringVar((*string)(&cfg.Format), "format", "", "the program that writes the logs: nginx, haproxy, traefik, envoy or istio")
 	flags.StringVar(&address, "address", os.Getenv("LEASEMAP_ADDRESS"), "the proxy's own `IP`, for lines that lack it or have a balancer's (default: this machine's, or $LEASEMAP_ADDRESS)")
 	flags.BoolVar(&cfg.FromStart, "from-start", false, "with a new DIR, also send the lines that the files already have")
+	flags.BoolVar(&cfg.Last, "last", false, "end the source at a stop, so that no window waits; only if the proxy stops too, as in one pod")
 	flags.DurationVar(&cfg.Delay, "delay", logDelay, "how long the proxy may buffer a line; windows wait for that long")
 	flags.Int64Var(&cfg.SpoolBytes, "spool", 1<<30, "`BYTES` of requests that may wait in DIR")
 	_ = cmd.MarkFlagRequired("format")

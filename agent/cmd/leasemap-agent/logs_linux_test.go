@@ -152,7 +152,7 @@ func TestRealProxiesLogsCountOnceThroughRotationAndCrashes(t *testing.T) {
 func playIngress(t *testing.T, format accesslog.Format, n int, program, to string, want map[string]api.Logged) {
 	g := newIngress(t, format, n)
 	proxy := g.start(t, true)
-	args := []string{"logs", "--to", to, "--dir", t.TempDir(), "--format", string(format), "--delay", "2s", "--address", fmt.Sprintf("127.%d.0.2", n), g.log}
+	args := []string{"logs", "--to", to, "--dir", t.TempDir(), "--format", string(format), "--delay", "2s", "--last", "--address", fmt.Sprintf("127.%d.0.2", n), g.log}
 	agent := startFollowing(t, program, args)
 	callers := map[string]*http.Client{}
 	for host, name := range map[byte]string{11: "web", 12: "tv"} {

@@ -51,6 +51,8 @@ type Config struct {
 	Middlebox, Local netip.Addr
 	// FromStart has a new Dir read what the logs already have.
 	FromStart bool
+	// Last has a stop end the source, so that no window waits for lines that are written after it.
+	Last bool
 	// Delay is how long after a request's end its line may be written. Progress trails by it.
 	Delay time.Duration
 	// Interval is the time between two looks at the logs, while they have nothing new.
@@ -140,7 +142,9 @@ func (f *follower) close() {
 	}
 }
 
-// follow spools batches until ctx ends. It then spools one that ends the run.
+// follow spools batches until ctx ends. It then spools what the logs have.
+//
+// Invariant: a stop vouches for no later time unless Last says so. The proxy goes on writing, and the next run reads those lines.
 func (f *follower) follow(ctx context.Context) error {
 	for running := time.Now(); ; {
 		stopping := ctx.Err() != nil
@@ -186,7 +190,7 @@ func (f *follower) step(stopping bool) (more bool, err error) {
 	if complete := began.Add(-f.Delay); !more && complete.After(f.watched) {
 		f.watched = complete
 	}
-	header.CompleteBefore, header.Last = f.watched.UnixNano(), stopping && !more
+	header.CompleteBefore, header.Last = f.watched.UnixNano(), f.Last && stopping && !more
 	return more, f.commit(header)
 }
 
