@@ -172,15 +172,16 @@ func (c *Catalog) Expired(s Span) bool {
 // Expire drops the windows before start, the detail of those before fine, and then
 // the oldest hours until the files fit the budget. It never goes into the hour that
 // is being sealed or has drafts, nor drops detail that is still to be rolled up.
+//
+// Invariant: a file that is kept only for a while costs no hour its place.
 func (c *Catalog) Expire(start, fine hop.Window, budget int64) *Catalog {
 	next, limit := *c, Floor(c.ExactBefore(), Hour)
 	next.Start = max(c.Start, min(start, limit))
-	if span, pending := next.NextRollUp(); pending && span.Length <= Hour {
-		fine = c.Fine
+	if span, pending := next.NextRollUp(); !pending || span.Length > Hour {
+		next.Fine = max(c.Fine, min(fine, limit))
 	}
-	next.Fine = max(c.Fine, min(fine, limit))
 	next.dropExpired()
-	for next.Bytes() > budget {
+	for next.lastingBytes(fine) > budget {
 		oldest := limit
 		for f := range next.All() {
 			oldest = min(oldest, f.Start)
@@ -193,6 +194,18 @@ func (c *Catalog) Expire(start, fine hop.Window, budget int64) *Catalog {
 		next.dropExpired()
 	}
 	return &next
+}
+
+// lastingBytes is Bytes without the drafts, and the detail before fine that waits for its roll-up.
+func (c *Catalog) lastingBytes(fine hop.Window) (total int64) {
+	for _, files := range c.Levels {
+		for _, f := range files {
+			if isDueToGo := f.Length < Hour && f.Start < fine; f.Draft == 0 && !isDueToGo {
+				total += f.Bytes
+			}
+		}
+	}
+	return total
 }
 
 func (c *Catalog) dropExpired() {

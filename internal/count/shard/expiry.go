@@ -30,7 +30,7 @@ func (m *Machine) expire(s *state, view *control.View, final, resolved hop.Windo
 	m.logExpiry(view.Settings, before, after, s.expiringWindows(after))
 	s.setCatalog(after)
 	m.sweep(after)
-	if view.FinalBefore.Window() >= before.Sealed {
+	if view.FinalBefore.Window() >= before.Sealed && view.PublishedFinal().Window() >= before.ExactBefore() {
 		m.proposeTrim(after, view)
 	}
 }

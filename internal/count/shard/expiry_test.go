@@ -158,3 +158,35 @@ func TestTheInventoryHasTheHoursOfEveryClassOfRows(t *testing.T) {
 		}
 	}
 }
+
+func TestASilenceCostsNoHourThatAPromptSourceWouldKeep(t *testing.T) {
+	const silence = 6 * history.Hour
+	// play returns the scenario once all is final. A budget of 0 is none.
+	play := func(budget int64, silent bool) *scenario {
+		s, end, _ := twentyHours(t)
+		s.settings.FineRetention = time.Hour
+		s.advance(end, end)
+		if s.settings.HistoryBudget = budget; silent {
+			s.capAt(end)
+		}
+		for hour := end; hour < end+silence; hour += history.Hour {
+			for w := hour; w < hour+history.Hour; w += history.Minute {
+				s.count(w, flows{direct(cart, checkout): 1})
+			}
+			s.advance(hour+history.Hour, hour+history.Hour)
+		}
+		if _, drafted := s.a.state.Load().catalog.FirstDraft(); drafted != silent {
+			t.Fatalf("there are drafts: %v", drafted)
+		}
+		s.capAt(0)
+		s.step()
+		s.advance(end+silence, end+silence)
+		s.world.Run(time.Minute)
+		return s
+	}
+	needed := play(0, false).storedBytes()
+	for _, silent := range []bool{false, true} {
+		s := play(needed*5/4, silent)
+		s.wantEdges(s.read(callersOf(checkout, day, day+20*history.Hour+silence)).Edges, "cart > checkout 380 confirmed")
+	}
+}
