@@ -33,6 +33,7 @@ type cluster struct {
 	endpoints []platform.Executor
 	// expected has the senders that the next founding awaits.
 	expected *control.Expected
+	settings control.Settings
 	// cutOff has the cuts that the nodes can tell from a stopped peer.
 	cutOff map[[2]string]bool
 }
@@ -40,8 +41,12 @@ type cluster struct {
 func start(t *testing.T) *cluster { return startExpecting(t, nil) }
 
 func startExpecting(t *testing.T, expected *control.Expected) *cluster {
+	return startWith(t, expected, control.Settings{})
+}
+
+func startWith(t *testing.T, expected *control.Expected, settings control.Settings) *cluster {
 	cryptotest.SetGlobalRandom(t, 1) // Raft draws its timeouts from crypto/rand.
-	c := &cluster{T: t, World: sim.NewWorld(1), expected: expected, cutOff: map[[2]string]bool{}}
+	c := &cluster{T: t, World: sim.NewWorld(1), expected: expected, settings: settings, cutOff: map[[2]string]bool{}}
 	for _, name := range names {
 		c.hosts = append(c.hosts, c.Node(name))
 	}
@@ -68,7 +73,7 @@ func (c *cluster) boot(create bool) {
 
 func (c *cluster) bootOne(host *sim.Node) (*node.Node, platform.Executor) {
 	env, net := host.Boot()
-	n, err := node.Start(env, dialer{net, c.cutOff}, node.Config{Shards: 1, Expected: c.expected, Replica: replica.Config{Name: host.Addr, Peers: names}})
+	n, err := node.Start(env, dialer{net, c.cutOff}, node.Config{Shards: 1, Expected: c.expected, Settings: c.settings, Replica: replica.Config{Name: host.Addr, Peers: names}})
 	c.check(err)
 	return n, env.NewExecutor("requests")
 }

@@ -155,7 +155,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 	}
 	if before.State == api.SourceRetired && before.RetireAt != 0 && src.RetireAt == 0 {
 		// It was taken to be gone, and was not.
-		s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: before.RetireAt, To: s.Closed}))
+		s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: before.RetireAt, To: s.openFrom()}))
 	}
 	s.followExpected(src, r)
 	return f
@@ -165,7 +165,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 // A backlog is as far behind, but its clock is not.
 func (s *state) lagsForGood(src *source, b *wire.Batch, clock hop.Time) bool {
 	return src.Skew.Slow && s.Version >= version6 && src.State == api.SourceActive && b.Clock < HeldUpClock &&
-		max(src.reached(), clock.Add(time.Duration(b.Clock-zeroOffset))) < s.Closed.Add(-s.Settings.Silence)
+		max(src.reached(), clock.Add(time.Duration(b.Clock-zeroOffset))) < s.openFrom().Add(-s.Settings.Silence)
 }
 
 // reachedBy returns the time up to which a run had reported before a request. No other run's progress speaks for it.
@@ -214,7 +214,7 @@ func (s *state) doubtful(src *source, r *run, b *wire.Batch, clock hop.Time) pro
 	if len(src.Runs) > 1 && s.Version >= version6 {
 		from = min(from, cmp.Or(s.progressOfRun(r), began))
 	}
-	return progress.Span{From: max(from, s.Closed), To: last + 1}
+	return progress.Span{From: max(from, s.openFrom()), To: last + 1}
 }
 
 // noteMissed marks the windows in which a request says that flows were missed. That was

@@ -38,10 +38,8 @@ func (s *state) follow(c *countCommand) {
 			doubtful = append(doubtful, src)
 		}
 	}
-	if was := s.Closed; s.mayClose(c) {
-		if s.closeTo(min(s.closable(c), s.hold(c.SkipSilent, (*source).checkedBefore))); s.Closed > was {
-			s.note(outOfReach(c.OutOfReach, s.Closed))
-		}
+	if s.mayClose(c) {
+		s.closeTo(min(s.closable(c), s.hold(c.SkipSilent, (*source).checkedBefore)), c)
 	}
 	for _, src := range doubtful {
 		s.markGaps(src)
@@ -72,7 +70,10 @@ func warmRuns(sources []*source) (sum uint64) {
 	return sum
 }
 
-func (s *state) mayClose(c *countCommand) bool { return s.closable(c) > s.Closed && c.Undeclared == 0 }
+func (s *state) mayClose(c *countCommand) bool {
+	before := s.closable(c)
+	return c.Undeclared == 0 && (before > s.Closed || c.Published.On(before) > s.openFrom())
+}
 
 func (s *state) closable(c *countCommand) hop.Time {
 	if s.Paused == 0 || c.Giving {
@@ -94,12 +95,24 @@ func (s *state) hold(skipSilent bool, progressOf func(*source) hop.Time) hop.Tim
 }
 
 // closeTo closes the windows before a time, which no awaited source may hold.
-func (s *state) closeTo(before hop.Time) {
-	closing := progress.Span{From: s.Closed, To: before}
+//
+// Invariant: a window that parked flows keep open stops taking flows by the same rules, and with the same notices, as if it closed only then.
+func (s *state) closeTo(before hop.Time, c *countCommand) {
+	closed, open := s.Closed, s.openFrom()
+	s.Closed = max(closed, before)
+	s.markAbsent(progress.Span{From: closed, To: before}, c)
+	if s.Version >= version8 {
+		late := max(open, c.Published.On(before))
+		s.LateCap = hop.CapBelow(s.Closed, late)
+		s.markAbsent(progress.Span{From: open, To: min(late, closed)}, c)
+	}
+}
+
+// markAbsent notes who is missing from some windows that are closing.
+func (s *state) markAbsent(closing progress.Span, c *countCommand) {
 	if closing.Empty() {
 		return
 	}
-	s.Closed = before
 	passOver := (*progress.Source).PassOver
 	if s.Version < version6 {
 		passOver = (*progress.Source).PassOverAsBefore
@@ -110,6 +123,7 @@ func (s *state) closeTo(before hop.Time) {
 			s.note(control.NewNotice(control.SourcesSilent, "", passOver(&src.Source, closing, s.Clock, s.patience())))
 		}
 	}
+	s.note(outOfReach(c.OutOfReach, closing.To))
 }
 
 // passOverMissing gives up on the seqs that have been awaited for the silence period.
@@ -144,10 +158,11 @@ func (s *state) passOverMissing(src *source) {
 	}
 }
 
-// forget drops what the sources no longer need, and the sources that are long gone.
-func (s *state) forget(expiry hop.Time) {
+// forget drops what the sources no longer need, and the sources that are long gone. The final time is the published
+// one, since a repeat of a later batch would count again. Checksums take too much room to wait for that.
+func (s *state) forget(final, expiry hop.Time) {
 	longAgo := s.Uptime - s.Settings.DuplicateMemory
-	s.Watched = s.Watched.Since(s.Final)
+	s.Watched = s.Watched.Since(final)
 	var pages []int
 	for _, src := range s.Sources {
 		for i := range src.Runs {
@@ -165,7 +180,7 @@ func (s *state) forget(expiry hop.Time) {
 				src.Runs[i].dropSums(s.Final, share)
 			}
 		}
-		src.forget(s.Final, expiry, longAgo)
+		src.forget(final, expiry, longAgo)
 		missed := s.Version >= version6 && !src.Stopped()
 		return len(src.Runs) == 0 && src.AdvancedAt < longAgo && !missed || s.hasExpired(src, expiry)
 	})

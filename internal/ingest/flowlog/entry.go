@@ -177,8 +177,10 @@ type countCommand struct {
 	SkipSilent                 bool
 	Settings                   control.Settings
 	StartedAt                  hop.Time `cbor:",omitempty"`
-	// Published is the cap on the settled time that is published.
+	// Published is the view's LateCap.
 	Published hop.Cap `cbor:",omitempty"`
+	// FinalCap goes with Version, and turns Final into what is published.
+	FinalCap hop.Cap `cbor:",omitempty"`
 	// Shards is the layout's, which holds for flows before LayoutBefore. Both are 0 in
 	// an entry from before shards could be added.
 	Shards       int      `cbor:",omitempty"`

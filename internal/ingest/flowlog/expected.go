@@ -192,11 +192,11 @@ func (s *state) followExpected(src *source, r *run) {
 // announced one has a silence period of its own.
 func (s *state) awaitSuccessor(src *source, sharedFault bool) {
 	if src.Due && src.DueAt > src.AdvancedAt && !src.Awaited(s.Uptime, s.patience(), sharedFault) {
-		from := max(src.Progress, s.Closed)
+		from := max(src.Progress, s.openFrom())
 		if src.State == api.SourceDeclared { // The earlier runs have had their wait.
 			src.DueFrom = src.ExpectedSince
 		}
-		s.noteUnchecked(src, progress.Span{From: s.Closed, To: hop.Forever})
+		s.noteUnchecked(src, progress.Span{From: s.openFrom(), To: hop.Forever})
 		s.declareExpected(src, src.DueAt)
 		s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: from, To: src.Progress}))
 	}

@@ -235,10 +235,10 @@ func (l *leader) count(view *control.View, leases join.Leases) {
 		Clock: clock, Down: l.down, Delivered: l.delivery.delivered.Number, At: markOf(view),
 		CloseBefore: l.closeBefore(view), Final: view.FinalBefore, Expiry: view.ExpiredBefore(),
 		SkipSilent: view.SkipSilent, Settings: view.Settings, Giving: len(l.outgoing(view)) > 0,
-		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore, StartedAt: view.StartedAt, Published: view.Caps.Settled,
+		Shards: view.Layout.Shards(), LayoutBefore: view.LayoutBefore, StartedAt: view.StartedAt, Published: view.LateCap,
 	}
 	if view.Rules >= compat.Second {
-		c.Version = version8
+		c.Version, c.FinalCap = version8, hop.CapBelow(view.FinalBefore, view.PublishedFinal())
 	}
 	c.Expected, c.Undeclared = l.m.state.undeclared(view.Announcements, l.m.cfg.Env.Memory().Scale(maxSources))
 	c.Released = l.released(leases, view.Doubts)
@@ -316,7 +316,7 @@ func (l *leader) report() {
 		r.Spared = hop.Forever
 	}
 	if l.whyWaiting != nil {
-		hold := max(l.waiting.hold(), s.Closed)
+		hold := max(l.waiting.hold(), s.lateBefore())
 		r.Waiting, r.HoldAll, r.HoldLive = l.whyWaiting.Message, min(r.HoldAll, hold), min(r.HoldLive, hold)
 	}
 	now := l.now()

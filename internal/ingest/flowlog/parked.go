@@ -132,6 +132,14 @@ func (a *arrears) first() hop.Time {
 // lateBefore returns the time before which a new flow is late.
 func (s *state) lateBefore() hop.Time { return s.LateCap.On(s.Closed) }
 
+// openFrom is lateBefore for the rules about sources. Up to version 7 they went by the inner mark.
+func (s *state) openFrom() hop.Time {
+	if s.Version < version8 {
+		return s.Closed
+	}
+	return s.lateBefore()
+}
+
 // leaveOut moves to the arrears whatever a count can't attribute by itself. The block is the one that it counts, and
 // closed and late were the log's before it.
 func (s *state) leaveOut(next *step, k block, closed, late hop.Time) {

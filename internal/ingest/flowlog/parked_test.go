@@ -56,3 +56,31 @@ func TestAMachineIsNotReleasedWhileItsLeaseSourceIsPassedOver(t *testing.T) {
 		}
 	}
 }
+
+// amidParking returns a log whose windows have closed to 900 s, and still take flows from 700 s on.
+func amidParking(t *testing.T) *incident {
+	c := newIncident(t, 0)
+	c.view.Published, c.view.SkipSilent = hop.CapAt(at(700)), true
+	c.closeTo(900, 900)
+	return c
+}
+
+func TestASourceHoldsAndMarksTheWindowsThatParkedFlowsKeptOpen(t *testing.T) {
+	c := amidParking(t)
+	c.send(stating(batch("a", 1), 750), saved, 740)
+	c.view.Published = 0
+	c.pass(1, false)
+	c.send(stating(batch("a", 2), 760), saved, 750)
+	c.wantNotices("")
+	c.pass(int(c.Settings.Silence.Seconds()), false)
+	c.wantNotices("sources_silent 760-900")
+	c.send(stating(batch("a", 3), 770), late, 760)
+}
+
+func TestAMissingBatchMarksTheWindowsThatParkedFlowsKeptOpen(t *testing.T) {
+	c := amidParking(t)
+	c.send(stating(batch("a", 1), 750), saved, 740)
+	c.send(stating(batch("a", 3), 770), saved, 760)
+	c.pass(int(c.Settings.Silence.Seconds())+1, false)
+	c.wantNotices("flows_lost a 750-780")
+}

@@ -12,7 +12,7 @@ const restAfter = 30 * time.Second
 
 // rest has the watermarks as a leader last saw them, and the uptime until which their last move keeps it writing.
 type rest struct {
-	marks [4]hop.Time
+	marks [5]hop.Time
 	until time.Duration
 }
 
@@ -21,9 +21,9 @@ type rest struct {
 func (l *leader) rests(view *control.View) bool {
 	r, s := &l.rest, l.m.state
 	fixed := min(view.FixedBefore, view.Doubts.Oldest()) // There is no room for parking, so it waits for every source.
-	marks := [...]hop.Time{fixed, view.SettledBefore, view.CloseBefore, view.FinalBefore}
+	marks := [...]hop.Time{fixed, view.SettledBefore, view.CloseBefore, view.LateBefore(), view.FinalBefore}
 	// Each entry keeps a segment, so neither a new leader nor a moment of room starts that time again.
-	if marks != r.marks && (r.marks != [4]hop.Time{} || view.FinalBefore < view.CloseBefore) {
+	if marks != r.marks && (r.marks != [5]hop.Time{} || view.FinalBefore < view.CloseBefore) {
 		r.until = l.now() + restAfter
 	}
 	r.marks = marks

@@ -90,7 +90,7 @@ func (l *leader) giveSlots(view *control.View) {
 			l.commitSlots(command{Drop: s.Giving.ID})
 		}
 	case moves[0].ID > s.Fenced:
-		if s.Closed >= view.CloseBefore {
+		if s.Closed >= view.CloseBefore && s.lateBefore() >= view.LateBefore() {
 			l.commitSlots(command{Fence: merged(moves)})
 		}
 	case s.Giving != nil && moves[0].ID == s.Giving.ID:

@@ -132,7 +132,7 @@ func (s *state) changeSource(c *api.SourceChange) *api.Error {
 	switch {
 	case c.Action == api.Retire:
 		s.noteGivenUp(src)
-		s.noteUnchecked(src, progress.Span{From: s.Closed, To: hop.Forever})
+		s.noteUnchecked(src, progress.Span{From: s.openFrom(), To: hop.Forever})
 		src.Retire()
 		src.Resumable, src.Due = false, false
 		src.AdvancedAt = s.Uptime // It stays listed for as long as one that was at work until now.
@@ -152,7 +152,7 @@ func (s *state) noteGivenUp(src *source) {
 	}
 	for i := range src.Runs {
 		span := src.Runs[i].Watch.watched()
-		if span.From = max(span.From, s.Closed); !span.Empty() {
+		if span.From = max(span.From, s.openFrom()); !span.Empty() {
 			s.note(control.NewNotice(control.FlowsLost, src.Name, span))
 		}
 	}

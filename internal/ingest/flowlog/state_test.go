@@ -84,6 +84,7 @@ func (c *incident) pass(seconds int, down bool) {
 			c.meet(commandEntryV6)
 		case !c.version1:
 			c.meet(commandEntry)
+			c.view.Version = version
 		}
 		c.count(&c.view)
 	}

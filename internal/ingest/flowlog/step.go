@@ -94,10 +94,12 @@ func (s *state) count(c *countCommand) bool {
 	} else {
 		s.followV1(c)
 	}
-	s.LateCap = hop.CapBelow(s.Closed, max(late, c.Published.On(s.Closed)))
+	if s.Version < version8 {
+		s.LateCap = hop.CapBelow(s.Closed, max(late, c.Published.On(s.Closed)))
+	}
 	if c.Final > s.Final {
 		s.Final = c.Final
-		s.forget(c.Expiry)
+		s.forget(c.FinalCap.On(c.Final), c.Expiry)
 	}
 	next := step{Number: s.lastStep().Number + 1, AsOf: c.Clock, At: c.At.Position, Count: s.Open.First, Shards: c.Shards}
 	counted := s.Open

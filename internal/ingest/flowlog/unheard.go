@@ -175,7 +175,7 @@ func (l *leader) outOfReachFrom(s *control.Settings) (from hop.Time) {
 		switch p, cut := l.partitions[node.Name]; {
 		case slices.Contains(a.WrittenOff, node.Name):
 		case node.Since == 1:
-			from = earliest(from, max(l.m.state.Closed, 1))
+			from = earliest(from, max(l.m.state.lateBefore(), 1))
 		case cut && !p.holds(s):
 			from = earliest(from, max(p.from, 1))
 		case node.Since != 0 && time.Duration(l.m.state.Clock-node.Since) >= max(s.OutagePause, cutNoticed):
@@ -193,7 +193,7 @@ func outOfReach(from, to hop.Time) control.Notice {
 // holdForUnheard makes a report hold the windows that unknown probes may have flows for.
 func (l *leader) holdForUnheard(r *control.Report, view *control.View) {
 	s, now := l.m.state, l.now()
-	hold := max(s.Closed, l.partitionHold(&view.Settings))
+	hold := max(s.lateBefore(), l.partitionHold(&view.Settings))
 	if hold < min(r.HoldLive, view.FixedBefore) {
 		r.Troubles = append(slices.Clip(r.Troubles), l.explainHold(&view.Settings))
 	}

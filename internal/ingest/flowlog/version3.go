@@ -80,7 +80,8 @@ const (
 	version4, version5 = 4, 5
 	// version6 is release 0.5.1's. Version 7 adds parking, access logs and rows by port.
 	version6, version7 = 6, 7
-	// version8 is that of cluster version 9. It takes a clock that contradicts its own flows for slow.
+	// version8 is that of cluster version 9. It takes a clock that contradicts its own flows for slow,
+	// and flow sources hold and mark all windows that still take flows.
 	version8 = 8
 )
 

@@ -23,7 +23,7 @@ func EncodeBarrier() []byte { return entry{Barrier: true}.encode() }
 func (m *Machine) Cut(final hop.Time, parked hop.Caps) replica.Snapshot {
 	c := core{state: m.core.state, table: m.core.table}
 	caps := parked.And(hop.Caps{Settled: c.Caps.Settled})
-	c.CloseBefore, c.FinalBefore, c.Restored = final, final, true
+	c.CloseBefore, c.FinalBefore, c.LateCap, c.Restored = final, final, 0, true
 	c.setPublished(caps.On(c.SettledBefore, final))
 	// The shards may have been pinned before names were freed.
 	c.Settings.DeletedBefore = max(c.Settings.DeletedBefore, c.table.Names().Since())

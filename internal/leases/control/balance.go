@@ -106,7 +106,8 @@ func (b *balancer) survey(s *state, logs []logState, now hop.Time) (*spread, boo
 		}
 		// A taker must have closed all that may be closed, and the giver will before it gives.
 		// Otherwise a source would find a window shut or reopened on arrival.
-		r, closed := &l.Report, l.Report.Closed >= s.CloseBefore
+		r := &l.Report
+		closed := r.Closed >= s.CloseBefore && r.Caps.Closed.On(r.Closed) >= s.lateCap().On(s.CloseBefore)
 		byNumber[n] = sp.add(carrier{
 			log: n, led: b.leaders[n].Led,
 			mayGive: closed || r.Hold(s.SkipSilent) >= s.CloseBefore, mayTake: closed && r.Refusing == "" && r.Waiting == "",

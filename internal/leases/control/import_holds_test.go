@@ -58,3 +58,17 @@ func TestAbandonedLeaseEventsLeaveANotice(t *testing.T) {
 	s.change(api.Retire, "import-x")
 	s.wantNotices(Notice{Code: LeaseTooLate, Source: "import-x", From: sec(500), To: sec(1010)})
 }
+
+func TestAnImportHoldsAndMarksTheWindowsThatParkedFlowsKeptOpen(t *testing.T) {
+	s := twoSources(t)
+	s.keepUp(600, "west")
+	s.submitImport(importOf("x", 1105, 1200), false)
+	if s.keepUp(10, "east", "west"); s.view().LateBefore() != sec(1100) {
+		t.Errorf("flows are late before %v", s.view().LateBefore().UTC())
+	}
+	s.change(api.Retire, "import-x")
+	s.wantNotices(Notice{Code: FlowsLost, Source: "import-x", From: sec(1100), To: sec(1210)})
+	if s.keepUp(5, "east", "west"); s.view().LateBefore() != s.CloseBefore {
+		t.Errorf("flows are late only before %v", s.view().LateBefore().UTC())
+	}
+}

@@ -41,8 +41,8 @@ func (c *core) abandonImports(source string) bool {
 	for _, i := range abandoned {
 		if i.Flows == 0 { // An event that is missing may leave a wrong owner at any later time.
 			c.note(Notice{Code: LeaseTooLate, Source: source, From: max(i.First, c.FixedBefore), To: c.Clock})
-		} else if i.Last >= c.CloseBefore {
-			c.note(Notice{Code: FlowsLost, Source: api.ImportPrefix + i.Name, From: max(i.First, c.CloseBefore), To: i.Last + 1})
+		} else if i.Last >= c.lateBefore() {
+			c.note(Notice{Code: FlowsLost, Source: api.ImportPrefix + i.Name, From: max(i.First, c.lateBefore()), To: i.Last + 1})
 		}
 	}
 	return known

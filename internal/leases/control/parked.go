@@ -16,6 +16,8 @@ import (
 //  1. A window is settled once no source's own fixed time is before its end, and no log has a record of it parked.
 //  2. A log takes a flow as late only if its window is published as settled, as well as closed. A window is final once
 //     every log says that of it, in a step that all shards have.
+//  3. Whatever holds closing holds that too, though the windows have closed inside. So a sender that comes during a
+//     silence is awaited as it would have been had nobody been passed over.
 
 // Unless it is set, the budget is parkShare of the room that the disks have for flows. The rest is for those that have yet to settle, and for history.
 const parkShare = 0.75
@@ -59,6 +61,29 @@ func (s *state) publishedFinal() hop.Time {
 	_, final := s.published()
 	return final
 }
+
+// lateCap goes with CloseBefore. Release 0.6.0 held lateness only for the lease sources.
+func (s *state) lateCap() hop.Cap {
+	if s.beforeTurns() {
+		return s.Caps.Settled
+	}
+	return s.LateCap
+}
+
+// lateBefore returns the time before which the logs may take flows as late.
+func (s *state) lateBefore() hop.Time { return s.LateCap.On(s.CloseBefore) }
+
+// allowClosing lets the windows before a time close, and those that are published as settled take no more flows.
+func (s *state) allowClosing(before hop.Time) {
+	settled, _ := s.published()
+	late := max(s.lateBefore(), min(before, settled))
+	if s.CloseBefore = max(s.CloseBefore, before); !s.beforeTurns() {
+		s.LateCap = hop.CapBelow(s.CloseBefore, late)
+	}
+}
+
+// LateBefore returns the time before which the logs may take flows as late.
+func (v *View) LateBefore() hop.Time { return v.LateCap.On(v.CloseBefore) }
 
 // Published returns the watermarks that answers give. They never retreat.
 func (v *View) Published() (settled, final hop.Time) {

@@ -61,6 +61,8 @@ type View struct {
 	FinalBefore hop.Time
 	// Caps keep the windows with parked flows from being published as settled or final. See Published.
 	Caps hop.Caps
+	// LateCap goes with CloseBefore. See LateBefore.
+	LateCap hop.Cap
 	// PausedFor is what is left of the pause that follows an outage of the control group.
 	PausedFor time.Duration
 

@@ -79,7 +79,7 @@ func (c *core) advance() {
 	if !c.Upgraded {
 		c.noteSkippedV2(f, c.CloseBefore, before)
 	}
-	c.CloseBefore = max(c.CloseBefore, before)
+	c.allowClosing(before)
 }
 
 // agree returns how much of what the flow sources now allow every log has confirmed.
