@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -13,7 +14,9 @@ func (c *Client) Regions(ctx context.Context) (api.RegionsAnswer, error) {
 
 // ChangeRegion names the cluster as a region, or adds or retires another. It takes effect at most once.
 func (c *Client) ChangeRegion(ctx context.Context, change api.RegionChange) error {
-	if err := c.ticket(ctx, api.TicketRequest{Region: &change}, &change.Ticket); err != nil {
+	err := c.ticket(ctx, api.TicketRequest{Region: &change}, &change.Ticket)
+	// A node of 0.6.0 has no ticket for it. If the change itself is invalid, any node says so again.
+	if refusal, ok := errors.AsType[*api.Error](err); err != nil && (!ok || refusal.Code != api.CodeInvalid) {
 		return err
 	}
 	return c.Post(ctx, api.RegionsPath, change, nil)

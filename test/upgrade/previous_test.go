@@ -37,13 +37,13 @@ func (r *rolled) leaseAndRetire(region int) {
 	source, from := fmt.Sprint("crowd-", len(r.Leases)), time.Now()
 	address := func(i int) netip.Addr { return liveAddress(region, 128, i) }
 	request := api.LeaseRequest{
-		Source: source, Run: "run", Open: true, Events: []api.Event{}, Services: []api.ServiceLabels{{Service: "crowd", Labels: api.Labels{Team: source}}},
+		Source: source, Run: "run", Open: true, Clock: from, Events: []api.Event{}, Services: []api.ServiceLabels{{Service: "crowd", Labels: api.Labels{Team: source}}},
 		LeaseScope: api.LeaseScope{Prefixes: []netip.Prefix{netip.PrefixFrom(address(0), 17)}},
 	}
 	for i := range crowdSize {
 		request.Claims = append(request.Claims, api.Claim{Address: api.Range(address(i)), Workload: fmt.Sprint(source, "-", i), Service: "crowd", Sure: api.Period{From: from}})
 		if len(request.Claims) == crowdSize/4 {
-			request.Epoch, request.Open, request.Claims = r.sendLeases(request).Epoch, false, nil
+			request.Epoch, request.Open, request.Clock, request.Claims = r.sendLeases(request).Epoch, false, time.Time{}, nil
 		}
 	}
 	request.CompleteBefore = time.Now()
