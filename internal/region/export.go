@@ -26,6 +26,8 @@ type LeasesRequest struct {
 	Also []address.Address `cbor:",omitempty"`
 	// Rest is the last that the follower has taken.
 	Rest hop.Time `cbor:",omitempty"`
+	// Roles asks for the routes that say which services are middleboxes there. Release 0.6.0 would misread them.
+	Roles bool `cbor:",omitempty"`
 }
 
 // A LeasesPage is the next changes after a cursor.
@@ -117,7 +119,7 @@ func Export(view *control.View, table *lease.Table, clusterID string, request *L
 	slices.SortFunc(page.Addresses, func(a, b AddressTenures) int { return a.Address.Compare(b.Address) })
 	page.Labels, page.HasLabels = ownLabels(view, request)
 	routes := request.Seen
-	page.Routes, page.AllRoutes = table.RoutesSince(&routes, page.From)
+	page.Routes, page.AllRoutes = table.RoutesSince(&routes, page.From, request.Roles)
 	page.Cursor.RouteEvents, page.Cursor.RouteClaims, page.Cursor.LastRoutes = routes.RouteEvents, routes.RouteClaims, routes.LastRoutes
 	maps.DeleteFunc(page.Routes, func(service string, _ []lease.RouteTenure) bool {
 		region, _ := own.Locate(service)

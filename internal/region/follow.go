@@ -18,6 +18,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -283,6 +284,7 @@ func (r *round) finish(ctx context.Context, clock hop.Time, request *LeasesReque
 }
 
 func (f *follower) fetch(ctx context.Context, request LeasesRequest) *fetching {
+	request.Roles = f.node.View().Rules >= compat.Second
 	next, turn := &fetching{request: request}, f.turn
 	f.start(&next.done, func() {
 		ctx, cancel := context.WithTimeout(ctx, roundTimeout)

@@ -57,7 +57,7 @@ func Record(view *control.View, table *lease.Table, from, to hop.Time, after str
 		return nil, api.Errorf(api.CodeUnavailable, "%v", err)
 	}
 	if after == "" {
-		routes, _ := table.RoutesSince(&lease.Cursor{}, from)
+		routes, _ := table.RoutesSince(&lease.Cursor{}, from, false)
 		for _, service := range slices.Sorted(maps.Keys(routes)) {
 			for _, t := range routes[service] {
 				add("", t.Claim(service), t.From)

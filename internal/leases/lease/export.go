@@ -99,15 +99,23 @@ func (t Tenure) withEnd(until hop.Time) Tenure {
 }
 
 // RoutesSince returns all the tenures, from a time on, of each service whose routes may have changed since a cursor.
-// Whole means that those are all services with routes. It moves the cursor past them.
-func (t *Table) RoutesSince(seen *Cursor, from hop.Time) (byService map[string][]RouteTenure, whole bool) {
+// Whole means that those are all services with routes. It moves the cursor past them. With withRoles, each middlebox has its roleRoutes too.
+func (t *Table) RoutesSince(seen *Cursor, from hop.Time, withRoles bool) (byService map[string][]RouteTenure, whole bool) {
 	t.mu.RLock()
 	r, names, services := t.routes, t.services.Again(), map[hop.ServiceID]bool{}
+	var middleboxes map[hop.ServiceID][]RouteTenure
+	var roles uint64
+	if withRoles {
+		middleboxes, roles = t.ownRoles(from)
+	}
 	c := *seen
 	seen.RouteEvents, seen.RouteClaims = len(r.records), len(r.claims)
-	seen.LastRoutes = r.lastSeen(*seen)
-	if whole = c.Read == 0 || c.RouteEvents > len(r.records) || c.RouteClaims > len(r.claims) || min(c.RouteEvents, c.RouteClaims) < 0 || r.lastSeen(c) != c.LastRoutes; whole {
+	seen.LastRoutes = r.lastSeen(*seen) ^ roles
+	if whole = c.Read == 0 || c.RouteEvents > len(r.records) || c.RouteClaims > len(r.claims) || min(c.RouteEvents, c.RouteClaims) < 0 || r.lastSeen(c)^roles != c.LastRoutes; whole {
 		c = Cursor{}
+		for s := range middleboxes {
+			services[s] = true
+		}
 	}
 	if len(r.unresolved) > 0 { // An entry is being applied, so the reader must come back for what it has added.
 		seen.RouteEvents, seen.RouteClaims, seen.LastRoutes = c.RouteEvents, c.RouteClaims, c.LastRoutes
@@ -126,7 +134,7 @@ func (t *Table) RoutesSince(seen *Cursor, from hop.Time) (byService map[string][
 	t.mu.RUnlock()
 	byService = make(map[string][]RouteTenure, len(services))
 	for s := range services {
-		byService[names.Name(s)] = routeTenures(t.standingHistory(s, from), names.Again(), from)
+		byService[names.Name(s)] = append(routeTenures(t.standingHistory(s, from), names.Again(), from), middleboxes[s]...)
 	}
 	return byService, whole
 }

@@ -57,13 +57,18 @@ func (t *routeTable) fleetsOf(s hop.ServiceID) []claimant {
 	return nil
 }
 
-// onlyNamesFleets reports whether a port has had no route but that which says whose its service is.
+// onlyNamesFleets reports whether a port has had no route but those which say whose its service is, and its role.
 func (t *routeTable) onlyNamesFleets(p port) bool {
 	if uint16(p) != api.SharedPort {
 		return false
 	}
 	h := t.ports[p]
-	return len(h.events) == 0 && len(h.claimants) == 1 && h.claimants[fleetRoute(hop.ServiceID(p>>16))] != nil
+	for r := range h.claimants {
+		if r.Backend != r.Service || r.BackendPort > uint16(hop.Gateway) {
+			return false
+		}
+	}
+	return len(h.events) == 0 && len(h.claimants) > 0
 }
 
 // lackedBy returns how many of a service's fleets do not claim a pattern's route in a window, if any

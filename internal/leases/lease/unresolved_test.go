@@ -13,12 +13,12 @@ func TestAReaderThatComesWhileRoutesAreBeingAppliedGetsThemNextTime(t *testing.T
 	route := Route{Service: ids[0], Port: 443, Backend: ids[1], BackendPort: 80}
 	table.routes.add(routeRecord{routeCopy: routeCopy{Event: routeEvent{route, 5}}, From: 5})
 	seen := Cursor{Read: 1}
-	table.RoutesSince(&seen, 1)
+	table.RoutesSince(&seen, 1, false)
 	table.routes.resolve(newPort(route.Service, route.Port), 5)
-	if routes, _ := table.RoutesSince(&seen, 1); len(routes["gateway"]) != 1 {
+	if routes, _ := table.RoutesSince(&seen, 1, false); len(routes["gateway"]) != 1 {
 		t.Errorf("the next page has %v", routes)
 	}
-	if routes, _ := table.RoutesSince(&seen, 1); len(routes) > 0 {
+	if routes, _ := table.RoutesSince(&seen, 1, false); len(routes) > 0 {
 		t.Errorf("the page after has %v again", routes)
 	}
 }
@@ -36,9 +36,9 @@ func TestAReaderComesBackForAPortThatHasBeenResolvedOnlyForAFleetsClaim(t *testi
 	shared, routed := claim("b", fleetRoute(ids[0]), 30), claim("a", Route{Service: ids[0], Port: 443, Backend: ids[1]}, 5)
 	table.routes.resolve(shared, 30)
 	seen := Cursor{Read: 1}
-	table.RoutesSince(&seen, 1)
+	table.RoutesSince(&seen, 1, false)
 	table.routes.resolve(routed, 5)
-	routes, _ := table.RoutesSince(&seen, 1)
+	routes, _ := table.RoutesSince(&seen, 1, false)
 	if !slices.ContainsFunc(routes["gateway"], func(r RouteTenure) bool { return r.Port == 443 && r.From == 5 }) {
 		t.Errorf("the next page has %v", routes)
 	}

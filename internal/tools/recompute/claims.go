@@ -153,6 +153,7 @@ func (m *Map) AddClaimFrom(source string, scope api.Scope, c api.Claim, settledB
 		if c.Backend != "" {
 			r.backend = listener{c.Backend, c.BackendPort}
 		}
+		r.role = copiedRole(at, r.backend)
 		m.routeClaims[at] = m.routeClaims[at].with(r)
 		return
 	}

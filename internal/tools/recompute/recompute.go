@@ -225,6 +225,9 @@ func (m *Map) LeasesComplete() {
 			m.prefixLengths = append(m.prefixLengths, at.prefix.Bits())
 		}
 	}
+	for _, all := range m.routeClaims {
+		m.noteClaimedRoles(all)
+	}
 	slices.SortFunc(m.prefixLengths, func(a, b int) int { return b - a })
 	for _, f := range m.waiting {
 		m.AddFlowIn(f.scope, f.Flow)

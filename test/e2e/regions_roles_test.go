@@ -1,0 +1,58 @@
+package e2e
+
+import (
+	"fmt"
+	"net/netip"
+	"testing"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/testkit/slowtest"
+)
+
+// Each region has two gateways of the same names, in pods whose addresses no other region learns. West's "bare" has no route.
+func TestARouteToAGatewayInANetworkIsNotFollowedByAnotherRegionsRoutes(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	all := startRegions(t, "east", "west")
+	join(all, 0)
+	east, west, s := all[0], all[1], newRegionScene(all)
+	pod := func(n byte) netip.Addr { return netip.AddrFrom4([4]byte{192, 168, 0, n}) }
+	lease := func(address netip.Addr, service string, role api.Role) api.Event {
+		return api.Event{Kind: api.Acquire, Time: s.start, Address: address, Workload: service + "-1", Service: service, Role: role}
+	}
+	route := func(service string, port uint16, backend string) api.Event {
+		return api.Event{Kind: api.Route, Time: s.start, Service: service, Port: port, Backend: backend, BackendPort: 443}
+	}
+	call := func(src, dst netip.Addr, port uint16) api.Flow {
+		return api.Flow{Time: s.at(5), Src: netip.AddrPortFrom(src, 40_000), Dst: netip.AddrPortFrom(dst, port)}
+	}
+	balancer, gateways := west.ip(90), []api.Event{lease(pod(1), "ingress", api.RoleGateway), lease(pod(2), "bare", api.RoleGateway)}
+	events := map[*region][]api.Event{
+		east: {route("ingress", 443, "billing"), route("bare", 443, "billing")},
+		west: {lease(balancer, "balancer", api.RoleProxy), route("balancer", 1, "ingress"), route("balancer", 2, "bare"), route("ingress", 443, "checkout")},
+	}
+	flows := map[*region][]api.Flow{
+		east: {call(east.host("cart"), balancer, 1), call(east.host("kiosk"), balancer, 2)},
+		west: {call(balancer, pod(1), 443), call(pod(1), west.host("checkout"), 443), call(balancer, pod(2), 443), call(pod(2), west.host("stock"), 443)},
+	}
+	s.send(0, all...)
+	for _, r := range all {
+		ok[api.LeaseResponse](r.cluster, "/v1/leases", api.LeaseRequest{Source: "pods", Scope: privateScope, Events: append(events[r], gateways...), CompleteBefore: s.at(60)})
+		ok[api.FlowResponse](r.cluster, "/v1/flows", api.FlowRequest{Source: "pods", Run: "1", Seq: 1, Scope: privateScope, Flows: flows[r], Last: true})
+	}
+	s.send(60, all...)
+	for _, asked := range all {
+		for callee, want := range map[string][]string{"billing": nil, "checkout": {"cart [balancer ingress]"}, "stock": {"kiosk may by bare"}} {
+			a := asked.finalEdges(during(s.start, s.at(60)) + "&callee=" + callee)
+			var got []string
+			for _, e := range a.Edges {
+				got = append(got, fmt.Sprint(e.Caller, " ", e.Via))
+			}
+			for _, c := range a.PossibleCallers {
+				got = append(got, c.Caller+" may by "+c.Via)
+			}
+			wantRows(t, asked.name+": the callers of "+callee, got, want...)
+		}
+		checkExportedLeases(t, asked, &fleetHistory{start: s.start, flows: flows})
+	}
+}
