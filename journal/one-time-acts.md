@@ -38,8 +38,9 @@ Prometheus has a clock of its own, so an alert compares the cluster's with that.
 
 ## Commands with no ticket
 
-"2d, then 90d" with the first delayed, and "90d, then 2d", bring a node the same bytes at the same times. So a command with no ticket changes nothing, and is answered with a ticket. Only a sender that is still waiting can use that,
-and a command that overlaps another in time may take effect after it.
+"2d, then 90d" with the first delayed, and "90d, then 2d", bring a node the same bytes at the same times. So for a time a command with no ticket changed nothing, and was answered with a ticket, by a 307. Only a sender that is still waiting can use that.
+
+**That was undone before it was released,** since it [stopped every script that follows 0.6.0's manual](bugs/wardens-1.md). These were the other options.
 
 | Option | Why not |
 |---|---|
@@ -105,5 +106,5 @@ It is refused with 409 if the ticket is over 30 s old, or if since the ticket wa
 - another order about the same setting, source or node has taken effect,
 - the source to retire has come back, or the source to declare has ended.
 
-A request without a ticket changes nothing, since it may be a delayed one. It gets a 307 to the same path with `?ticket=`, and `curl` gets a 400 that gives that query. One that would delete history gets only a 400, as does one that might while a shard can't say. After a pause, a node
+Each request without a ticket is an order of its own, and counts from its arrival. It can thus undo a later one. So one that would delete history gets 400, as does one that might while a shard can't say. After a pause, a node
 refuses it with 429 for as long as the pause lasted, up to a minute. That holds for `override` too, which takes no ticket.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"net/http"
-	"net/url"
-	"strings"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -33,30 +31,19 @@ func (s *server) postIdempotencyKey(_ http.ResponseWriter, r *http.Request, b *b
 	return outcome(s.idempotencyKey(r.Context(), adminCommand))
 }
 
-// vouch has an admin command take its idempotency key from the URL if it came without one. If that has none either, it sends the
-// sender there with a new one, and returns the reply.
-//
-// Invariant: a command takes effect only if its sender was waiting after its key was made. So none undoes one that was given after its sender gave up.
-func (s *server) vouch(w http.ResponseWriter, r *http.Request, refusal *api.Error, adminCommand api.TicketRequest, idempotencyKey *string) (_ reply, isAnswered bool) {
-	if *idempotencyKey = cmp.Or(*idempotencyKey, r.URL.Query().Get("ticket")); refusal != nil {
-		return refuse(refusal), true
-	} else if *idempotencyKey != "" {
-		return reply{}, false
+// vouch gives an admin command an idempotency key if it came without one. That stands for what its sender saw only if the request
+// did not wait long, so this is checked once the key is made. No node can tell how long the network held a request, so a command
+// that can't be undone needs its sender's own key.
+func (s *server) vouch(ctx context.Context, adminCommand api.TicketRequest, idempotencyKey *string) *api.Error {
+	if *idempotencyKey != "" {
+		return nil
 	}
-	a, refusal := s.idempotencyKey(r.Context(), adminCommand)
-	if refusal == nil && a.Deletes != "" {
-		return refuse(api.Errorf(api.CodeInvalid, "an order that deletes history needs a ticket from POST %s, so that a delayed copy can't undo a later order; %s %s",
-			api.TicketsPath, api.WouldDelete, a.Deletes)), true
+	a, refusal := s.idempotencyKey(ctx, adminCommand)
+	if *idempotencyKey = a.Ticket; refusal == nil && a.Deletes != "" {
+		return api.Errorf(api.CodeInvalid, "an order that deletes history needs a ticket from POST %s, so that a delayed copy can't undo a later order; %s %s",
+			api.TicketsPath, api.WouldDelete, a.Deletes)
 	}
-	if refusal = cmp.Or(refusal, s.checkFresh(r.Context())); refusal != nil {
-		return refuse(refusal), true
-	}
-	re := refuse(api.Errorf(api.CodeInvalid, "nothing was changed, since an order without a ticket may be a delayed one; send it again with ?ticket=%s", a.Ticket))
-	if !strings.HasPrefix(r.UserAgent(), "curl/") { // That follows no redirect by default, and --fail takes one for a success.
-		re.status = http.StatusTemporaryRedirect
-		w.Header().Set("Location", "?ticket="+url.QueryEscape(a.Ticket))
-	}
-	return re, true
+	return cmp.Or(refusal, s.checkFresh(ctx))
 }
 
 // checkFresh refuses a request whose sender may have given up on it.
@@ -67,39 +54,42 @@ func (s *server) checkFresh(ctx context.Context) *api.Error {
 	return nil
 }
 
-func (s *server) postSetting(w http.ResponseWriter, r *http.Request, b *body) reply {
+func (s *server) postSetting(_ http.ResponseWriter, r *http.Request, b *body) reply {
 	c, refusal := decodeAdminCommand[api.SettingChange](b)
-	if re, isAnswered := s.vouch(w, r, refusal, api.TicketRequest{Setting: &c}, &c.Ticket); isAnswered {
-		return re
+	if refusal == nil {
+		refusal = s.vouch(r.Context(), api.TicketRequest{Setting: &c}, &c.Ticket)
+	}
+	if refusal != nil {
+		return refuse(refusal)
 	}
 	return outcome(await(r.Context(), func(done func(api.SettingChanged, *api.Error)) { s.Node.ChangeSetting(c, done) }))
 }
 
-func (s *server) postSource(w http.ResponseWriter, r *http.Request, b *body) reply {
+func (s *server) postSource(_ http.ResponseWriter, r *http.Request, b *body) reply {
 	c, refusal := decodeAdminCommand[api.SourceChange](b)
-	if re, isAnswered := s.vouch(w, r, refusal, api.TicketRequest{Source: &c}, &c.Ticket); isAnswered {
-		return re
+	if refusal == nil {
+		refusal = s.vouch(r.Context(), api.TicketRequest{Source: &c}, &c.Ticket)
 	}
-	return carryOut(r, nil, c, s.Node.ChangeSource)
+	return carryOut(r, refusal, c, s.Node.ChangeSource)
 }
 
-func (s *server) postExpectedFailure(w http.ResponseWriter, r *http.Request, b *body) reply {
+func (s *server) postExpectedFailure(_ http.ResponseWriter, r *http.Request, b *body) reply {
 	c, refusal := decodeAdminCommand[api.ExpectedFailureChange](b)
-	if re, isAnswered := s.vouch(w, r, refusal, api.TicketRequest{Expected: &c}, &c.Ticket); isAnswered {
-		return re
+	if refusal == nil {
+		refusal = s.vouch(r.Context(), api.TicketRequest{Expected: &c}, &c.Ticket)
 	}
-	return carryOut(r, nil, c, s.Node.ChangeExpectedFailure)
+	return carryOut(r, refusal, c, s.Node.ChangeExpectedFailure)
 }
 
-func (s *server) postNode(w http.ResponseWriter, r *http.Request, b *body) reply {
+func (s *server) postNode(_ http.ResponseWriter, r *http.Request, b *body) reply {
 	c, refusal := decodeAdminCommand[api.NodeChange](b)
 	if c.Action == api.Override { // It is for a node that can reach no log.
 		return carryOut(r, cmp.Or(refusal, s.checkFresh(r.Context())), c, s.override)
 	}
-	if re, isAnswered := s.vouch(w, r, refusal, api.TicketRequest{Node: &c}, &c.Ticket); isAnswered {
-		return re
+	if refusal == nil {
+		refusal = s.vouch(r.Context(), api.TicketRequest{Node: &c}, &c.Ticket)
 	}
-	return carryOut(r, nil, c, s.Node.ChangeNode)
+	return carryOut(r, refusal, c, s.Node.ChangeNode)
 }
 
 // carryOut answers an admin command that has nothing to report, unless it is already refused.

@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"net/http"
-	"strings"
 	"testing"
 )
 
@@ -48,21 +46,10 @@ func TestARequestOfAnOutdatedSenderHasItsRunRefused(t *testing.T) {
 	}
 }
 
-func TestAnOrderWithoutATicketTakesEffectOnlyIfItsSenderComesBack(t *testing.T) {
+// The manual of 0.6.0 says so, and curl follows no redirect.
+func TestAnOrderWithoutATicketIsOneOfItsOwn(t *testing.T) {
 	f := newFixture(t, nil)
-	const order = `{"name":"node-1","action":"resume"}`
-	for agent, status := range map[string]int{"a proxy's client, which has gone": http.StatusTemporaryRedirect, "curl/8.5.0": http.StatusBadRequest} {
-		request, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, f.start().URL+"/v1/nodes", strings.NewReader(order))
-		request.Header.Set("User-Agent", agent)
-		response, err := http.DefaultTransport.RoundTrip(request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if _ = response.Body.Close(); response.StatusCode != status || f.node.told() != "" {
-			t.Errorf("%s got %d, and the node was told %q", agent, response.StatusCode, f.node.told())
-		}
-	}
-	if f.want(200, "ok", "POST /v1/nodes", order); f.node.told() != "resume node-1" {
-		t.Error("a sender that follows the redirect changes nothing")
+	if f.want(200, "ok", "POST /v1/nodes", `{"name":"node-1","action":"resume"}`, "User-Agent", "curl/8.5.0"); f.node.told() != "resume node-1" {
+		t.Error("it changes nothing")
 	}
 }

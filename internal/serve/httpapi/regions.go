@@ -109,13 +109,16 @@ func (s *server) addRegions(status *api.Status) {
 	}
 }
 
-func (s *server) postRegion(w http.ResponseWriter, r *http.Request, b *body) reply {
+func (s *server) postRegion(_ http.ResponseWriter, r *http.Request, b *body) reply {
 	c, refusal := decodeAdminCommand[api.RegionChange](b)
 	if s.Fleet == nil {
 		refusal = errNoFleet
 	}
-	if re, isAnswered := s.vouch(w, r, refusal, api.TicketRequest{Region: &c}, &c.Ticket); isAnswered {
-		return re
+	if refusal == nil {
+		refusal = s.vouch(r.Context(), api.TicketRequest{Region: &c}, &c.Ticket)
+	}
+	if refusal != nil {
+		return refuse(refusal)
 	}
 	return done(s.Fleet.Change(r.Context(), c))
 }

@@ -151,9 +151,9 @@ func TestOrdersAreLoggedWithWhoGaveThem(t *testing.T) {
 		seen = len(log)
 	}
 	const order = `"order":{"action":"drain","name":"b"}`
-	f.want(200, "ok", "POST /v1/nodes?ticket=t", drain, "Cookie", f.cookie("ada admin"))
+	f.want(200, "ok", "POST /v1/nodes", drain, "Cookie", f.cookie("ada admin"))
 	logged(`"by":"person","who":"ada@example.com","subject":"id-ada",`+order+"}", order+`,"status":200`)
-	f.want(200, "ok", "POST /v1/nodes?ticket=t", drain, "Authorization", f.bearer("tokens/admin/deploys.token"))
+	f.want(200, "ok", "POST /v1/nodes", drain, "Authorization", f.bearer("tokens/admin/deploys.token"))
 	logged(`"by":"token","who":"admin/deploys",`+order+"}", order+`,"status":200`)
 	f.want(403, "needs the role admin", "POST /v1/tickets", "{}", "Cookie", f.cookie("bob read"))
 	logged(`"who":"bob@example.com","subject":"id-bob","status":403`)

@@ -6,10 +6,10 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-func (s *server) postUpgrade(w http.ResponseWriter, r *http.Request, b *body) reply {
+func (s *server) postUpgrade(_ http.ResponseWriter, r *http.Request, b *body) reply {
 	u, refusal := decodeAdminCommand[api.Upgrade](b)
-	if re, isAnswered := s.vouch(w, r, refusal, api.TicketRequest{Upgrade: &u}, &u.Ticket); isAnswered {
-		return re
+	if refusal == nil {
+		refusal = s.vouch(r.Context(), api.TicketRequest{Upgrade: &u}, &u.Ticket)
 	}
-	return carryOut(r, nil, u, s.Node.Finalize)
+	return carryOut(r, refusal, u, s.Node.Finalize)
 }
