@@ -126,7 +126,9 @@ func (h siteHistory) play(t *testing.T, passesOver bool) (windows []string) {
 	if !c.RunUntil(15*time.Minute, func() bool { return c.view().PublishedFinal() > hop.At(at(h.backAt+120)) }) {
 		t.Fatalf("windows are final only before %v", c.view().PublishedFinal().UTC())
 	}
-	c.wait(10 * time.Second)
+	if c.wait(10 * time.Second); c.view().Doubts != nil {
+		t.Errorf("the site keeps up with its delay of %v, and is still passed over", h.delay)
+	}
 	for second := 0; second < h.backAt; second += 10 {
 		windows = append(windows, c.describeFinal(second))
 	}
