@@ -146,7 +146,7 @@ type Window struct {
 //	lease_too_late      a lease event came after the window had settled
 //	leases_unwatched    a lease source did not watch, so workloads may have come and gone
 //	conflicting_leases  two sources claimed one address, which then has no owner
-//	leases_ended        a source was retired while passed over, so its addresses have no owner
+//	leases_ended        a source was retired after a long silence, so its addresses have no owner
 //	node_out_of_reach   a node was silent for over outage-pause, and may have refused unknown probes
 //	park_overflow       parked flows went over their budget, and their ends in doubt are unattributed
 //	clock_skew          a source's clock was over a second off

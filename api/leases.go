@@ -199,7 +199,7 @@ type LeaseResponse struct {
 	// An event between RetiredAt and that time comes back if it is dated that many nanoseconds later.
 	RetiredThrough time.Time `json:"retired_through,omitzero"`
 	Retirements    int       `json:"retirements,omitempty"`
-	// RetiredPlain says that a retirement has also ended the leases and routes that are not UntilReleased, as it does while a listing is awaited.
+	// RetiredPlain says that a retirement has also ended the leases and routes that are not UntilReleased, as it does after a long silence or while a listing is awaited.
 	// List each of those both as it was first sent and with its new time. That ends no later event of another source.
 	RetiredPlain bool `json:"retired_plain,omitempty"`
 	// RetirementListed says that the source has listed since RetiredAt, so a new run that goes on from there has nothing to bring back.

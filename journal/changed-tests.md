@@ -359,3 +359,16 @@ Their author wrote this list. No limit, seed or fault was taken out or eased.
 | `.ci/run fuzz` | 30,000 inputs, and then as many as should take 8 s | [steady-6](bugs/steady-6.md) | Stricter: no failure is let pass |
 | `.ci/run short_faults` | `go test ./test/faults` left the step `test` for the stage of the other fault tests. All of those plant on four cores | Plants took every core beside running clusters | The same tests, on a quieter machine |
 | `k-26/open` | If its probes began over 0.5 s apart, it checks later windows, by the same rule | [Those have really missed calls](bugs/probes-start-apart.md) | The same if they start together. Otherwise **weaker** on the first 50 s |
+
+## A retirement leaves a gap
+
+These follow [a changed rule](retirement.md). All but the last are in `internal/leases/control`.
+
+| Test | Change |
+|---|---|
+| `TestRetiringAPassedOverSourceEndsAllItsLeasesAtItsProgress` | The leases end at 1005 s, the progress, and not at 1000 s |
+| `TestRetiringReleasesPlainLeasesOnlyIfTheSourceAskedForThat` | `RetiredAt` is a nanosecond after a release. The new acquire is dated at it, and not a second later |
+| `TestAPoolEndsNoLeaseAndGivesWayToItsOwnSource` | The pool stays reserved up to the order, and the range owns what follows |
+| `TestAPoolKeepsRangesOffForJustAsLongAsItIsInItsScope` | The source ends before it is retired, since its pool would stay reserved through all later steps |
+| The generated fleets of `truth_test.go` | The recomputation has the gaps. The floor leaves their seconds out, and so is 35,160 and not 37,694. The earlier rules name 35,017 of the same seconds |
+| `TestSilentLeaseSourcesLeaveNoWrongEdge` | Its recomputation ends leases at the progress, and has a gap for every retirement |

@@ -1,6 +1,7 @@
 package finality
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -264,30 +265,32 @@ func (e *estate) retire() {
 		s := e.sources[slices.IndexFunc(e.sources, func(s *lessor) bool { return s.name == lag.Name })]
 		stale := slices.ContainsFunc(e.newest().LeaseSources, func(o api.Source) bool { return o.Name == s.name && o.MustList })
 		if !e.isLive(s) && lag.Fixed == hop.At(s.stated).Floor() {
-			if stale {
-				e.retireStale(s)
-			} else {
-				e.order(api.Retire, s)
-			}
+			e.retireWithGap(s, stale)
 			s.retired = true
-			e.told = append(e.told, func(m *recompute.Map) { m.RetirePassedOver(s.name, lag.Fixed.UTC()) })
+			e.told = append(e.told, func(m *recompute.Map) { m.RetirePassedOver(s.name, s.stated) })
 			return
 		}
 	}
 }
 
-// retireStale retires a source that has not listed since a restore. That ends its routes too. Tenants may have come and gone in its
-// scope, and after the backup anywhere, so no range owns that until the order. No flow is made while the order is under way, at an unknown instant.
-func (e *estate) retireStale(s *lessor) {
+// retireWithGap retires a source. If that has not listed since a restore, its routes end too. Tenants may have come and gone in its
+// scope, and after a backup anywhere, so no range owns that until the order. No flow is made while the order is under way, at an unknown instant.
+func (e *estate) retireWithGap(s *lessor, stale bool) {
 	e.wait(2 * time.Second)
 	e.ordered[0] = e.newest().Clock.UTC()
 	e.order(api.Retire, s)
 	e.ordered[1] = e.Now()
-	e.endRoutes(s, hop.At(s.stated).Floor().UTC())
-	for prefix, from := range map[netip.Prefix]time.Time{s.block: s.stated, everything: slices.MaxFunc([]time.Time{s.stated, s.unboundFrom}, time.Time.Compare)} {
-		if unknown := (api.Claim{Address: prefix, Workload: "unknown", ID: s.name, Possible: api.Period{From: from, Until: e.ordered[0]}}); prefix.IsValid() {
-			e.told = append(e.told, func(m *recompute.Map) { m.AddClaimFrom("restore", api.Scope{}, unknown, time.Time{}) })
-		}
+	if stale {
+		e.endRoutes(s, s.stated)
+	}
+	gaps := map[netip.Prefix]time.Time{everything: slices.MaxFunc([]time.Time{s.stated, s.unboundFrom}, time.Time.Compare)}
+	if isUnbound := stale || !s.unboundFrom.IsZero() && !s.stated.After(s.boundAt); !isUnbound {
+		clear(gaps)
+	}
+	gaps[cmp.Or(s.block, everything)] = s.stated
+	for prefix, from := range gaps {
+		unknown := api.Claim{Address: prefix, Workload: "unknown", ID: s.name, Possible: api.Period{From: from, Until: e.ordered[0]}}
+		e.told = append(e.told, func(m *recompute.Map) { m.AddClaimFrom("restore", api.Scope{}, unknown, time.Time{}) })
 	}
 	for ip, left := range s.scoped {
 		if !s.block.Contains(ip) && (left.IsZero() || !left.Before(s.stated)) {

@@ -25,6 +25,7 @@ const (
 	lostGap       gapCause = iota // Only another cluster has heard of the tenants.
 	restartGap                    // A fresh run has replaced one that had yet to send them.
 	unreportedGap                 // The source says so itself.
+	retiredGap                    // It was retired, and had not reported that time.
 )
 
 // A gap has the open times of one cause and the same bounds.
@@ -175,7 +176,10 @@ func (c *core) noteOusted(now hop.Time) {
 
 // noteGap gives a notice to a gap that has taken an owner, and returns whether it has.
 func (c *core) noteGap(taken bool, s *leaseSource, cause gapCause, span Span) bool {
-	details := [...]string{lostGap: "was sending to another cluster", restartGap: "restarted", unreportedGap: "did not see all its workloads"}
+	details := [...]string{
+		lostGap: "was sending to another cluster", restartGap: "restarted",
+		unreportedGap: "did not see all its workloads", retiredGap: "was retired",
+	}
 	switch {
 	case !taken:
 	case cause == lostGap && c.oldestFixed() < c.RestoredAt:

@@ -25,7 +25,7 @@ const (
 	ConflictingLeases NoticeCode = "conflicting_leases" // Two sources held one address at once.
 	OverlappingLeases NoticeCode = "overlapping_leases" // One source's acquire ended a lease that another still held.
 	LeasesUnwatched   NoticeCode = "leases_unwatched"   // A lease source may have missed changes that left no trace.
-	LeasesEnded       NoticeCode = "leases_ended"       // A source was retired while it was passed over.
+	LeasesEnded       NoticeCode = "leases_ended"       // A source was retired after a long silence.
 	ParkOverflow      NoticeCode = "park_overflow"      // Ends that were in doubt were given up.
 	NodeOutOfReach    NoticeCode = "node_out_of_reach"  // A node was silent, and windows no longer waited for probes beyond it.
 )
@@ -67,7 +67,7 @@ func (n Notice) Message() string {
 	case LeaseTooLate:
 		return fmt.Sprintf("lease events from %s came after settling, so flows may be charged to the wrong service", who)
 	case LeasesEnded:
-		return fmt.Sprintf("%s was retired while it was passed over, so its leases end at its fixed time, and its callers are unattributed", who)
+		return fmt.Sprintf("%s was retired after a long silence, so its leases end at its progress, and its callers are unattributed", who)
 	case LeasesUnwatched:
 		if n.Detail != "" {
 			return fmt.Sprintf("%s %s, so workloads may have come and gone unrecorded, and addresses that they may have had are unattributed", who, n.Detail)

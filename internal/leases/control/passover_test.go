@@ -212,12 +212,12 @@ func TestAnUnboundedScopeHasEveryAddressUntilItsSourceBoundsItAgain(t *testing.T
 	s.wantDoubted(1500, 0, 1, 2, 3)
 }
 
-func TestRetiringAPassedOverSourceEndsAllItsLeasesAtItsFixedTime(t *testing.T) {
+func TestRetiringAPassedOverSourceEndsAllItsLeasesAtItsProgress(t *testing.T) {
 	s := twoSources(t)
 	s.keepUp(900, "west")
 	s.change(api.Retire, "east")
-	s.wantHolders(999, "cart")
-	s.wantHolders(1000, "")
+	s.wantHolders(1004, "cart")
+	s.wantHolders(1005, "")
 	s.wantDoubted(1100)
 	s.wantNotices(Notice{Code: LeasesEnded, Source: "east", From: sec(1000), To: sec(1910)})
 }

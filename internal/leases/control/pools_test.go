@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -25,6 +26,7 @@ func TestAPoolKeepsRangesOffForJustAsLongAsItIsInItsScope(t *testing.T) {
 		for step := range 8 {
 			req, retired := api.LeaseRequest{Source: "sched", CompleteBefore: at(200 + 100*step), Clock: at(900 + step)}, rng.IntN(6) == 0
 			if retired {
+				s.send(api.LeaseRequest{Source: "sched", Run: fmt.Sprint(step), Last: true}) // Or its pool would stay reserved until now.
 				s.change(api.Retire, "sched")
 				s.change(api.Declare, "sched")
 			}
@@ -75,7 +77,8 @@ func TestAPoolEndsNoLeaseAndGivesWayToItsOwnSource(t *testing.T) {
 			}
 			s.change(api.Retire, "sched")
 			s.wantHolders(100, want)
-			s.wantHolders(300, "office")
+			s.wantHolders(300, want) // It may have had tenants until the order.
+			s.wantHolders(s.now+1, "office")
 		}
 	}
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// Retiring a stale source ends its plain events. They come back as renewals, dated at its RetiredAt.
+// Retiring a source may end its plain events. They come back as renewals, dated at its RetiredAt.
 //
 // Invariant: an event is renewed only once the cluster has all that other sources may have ended it with.
 

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
@@ -21,10 +22,16 @@ func TestRetiringReleasesPlainLeasesOnlyIfTheSourceAskedForThat(t *testing.T) {
 		s.change(api.Retire, "file")
 		s.wantHolder(99, "db-1")
 		s.wantHolder(100, c.holder)
-		if s.change(api.Retire, "file"); s.source("file").RetiredAt != sec(100) {
+		retiredAt := sec(100)
+		if c.holder == "" { // An acquire of that time must follow the release.
+			retiredAt++
+		}
+		if s.change(api.Retire, "file"); s.source("file").RetiredAt != retiredAt {
 			t.Errorf("%+v: it was retired at %v", c, s.source("file").RetiredAt)
 		}
-		s.send(api.LeaseRequest{Source: "file", Events: acquired(101, "db-1")})
+		again := acquired(0, "db-1")
+		again[0].Time = retiredAt.UTC()
+		s.send(api.LeaseRequest{Source: "file", Events: again})
 		s.wantHolder(200, "db-1")
 		s.wantNotices()
 	}
@@ -40,4 +47,44 @@ func TestLeaseThatTwoAgentsHaveSentEndsWhenBothAreRetired(t *testing.T) {
 	s.wantHolder(100, "db-1")
 	s.change(api.Retire, "file")
 	s.wantHolder(100, "")
+}
+
+// A source that was just heard has reserved its scope. One that is gone need not have.
+func TestNoRangeOwnsTheTimeSinceARetiredSourcesProgress(t *testing.T) {
+	for silence, tenant := range map[int]string{20: "cart", 600: ""} {
+		s := twoSources(t)
+		s.send(api.LeaseRequest{Source: "east", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.0/30"), Reserved: tenant != ""}})
+		s.send(api.LeaseRequest{Source: "west", Events: []api.Event{officeRange(1005)}})
+		s.keepUp(silence, "west")
+		s.change(api.Retire, "east")
+		s.wantHolders(1004, "cart")
+		s.wantHolders(s.now-1, tenant, "", "", "", "office")
+		if s.wantHolders(s.now, cmp.Or(tenant, "office"), "office"); s.noticed(LeasesUnwatched) != (tenant == "") {
+			t.Errorf("after %d s the notices are %v", silence, s.Notices)
+		}
+	}
+}
+
+func TestAProgramBringsBackThePlainLeasesThatItsRetirementEnded(t *testing.T) {
+	for _, how := range []string{"cut off", "restarted", "alone"} {
+		t.Run(how, func(t *testing.T) {
+			d, held, others := newDesk(t), []api.Event{leased(990, 0, "cart")}, []string{"other"}
+			if how == "alone" { // Nobody passes it over.
+				others = nil
+			}
+			s := d.program()
+			d.report(s, held, held, d.now)
+			d.keepUp(300, others...)
+			d.change(api.Retire, "sched")
+			d.keepUp(20, others...)
+			if d.wantHolders(d.now, ""); how == "restarted" {
+				s = d.program()
+			}
+			for range 3 {
+				d.keepUp(5, others...)
+				d.report(s, nil, held, d.now)
+			}
+			d.wantHolders(d.now, "cart")
+		})
+	}
 }

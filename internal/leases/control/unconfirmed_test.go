@@ -158,3 +158,10 @@ func TestWhatASourceThatHasStoppedCannotConfirmCountsOnlyOnceItIsSentAgain(t *te
 		s.wantBackends(2002, "holds")
 	}
 }
+
+func TestTheReleaseOfARetirementConfirmsNoLease(t *testing.T) {
+	s := relisted(t, leased(1920, 1, "overtaken"))
+	s.run(200)
+	s.change(api.Retire, "sched")
+	s.wantHolders(1950, "door", "")
+}
