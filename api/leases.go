@@ -210,6 +210,8 @@ type LeaseResponse struct {
 	// MustList says that settling waits for that listing. The source's events are taken
 	// meanwhile, but not its progress or its end.
 	MustList bool `json:"must_list,omitempty"`
+	// ScopeOvertaken says that the request seems older than the source's last, so its scope only adds addresses, and reserves none. State it again.
+	ScopeOvertaken bool `json:"scope_overtaken,omitempty"`
 	// SendAgain says that the request has acquires or routes from before a restore, and can't be told from a delayed one.
 	// They may not count until they are sent again with ClusterID.
 	SendAgain bool `json:"send_again,omitempty"`

@@ -129,8 +129,8 @@ func (s *ClaimSource) post(ctx context.Context, req api.LeaseRequest) (api.Lease
 	answer, err := s.client.sendLeases(ctx, req, &s.chunks)
 	if err == nil {
 		s.Relist, s.Unwatched, s.Unreported, s.acknowledged = false, api.Period{}, nil, extended(s.acknowledged, req.CompleteBefore)
+		s.leased.hear(&req, &answer)
 	}
-	s.leased.known = s.leased.known || err == nil
 	if api.CodeOf(err) == api.CodeStaleEpoch {
 		s.epoch = 0
 	}

@@ -193,8 +193,12 @@ func (s *LeaseSource) List(ctx context.Context, events []api.Event, completeBefo
 
 // hear takes in an answer. A source that began after the backup is not awaited, but the
 // cluster lacks its leases all the same.
-func (s *LeaseSource) hear(answer api.LeaseResponse) {
-	s.leased.known = !s.answered || answer.RestoredAt.Equal(s.restoredAt) && answer.ClusterID == s.clusterID
+func (s *LeaseSource) hear(req *api.LeaseRequest, answer api.LeaseResponse) {
+	if isSameCluster := !s.answered || answer.RestoredAt.Equal(s.restoredAt) && answer.ClusterID == s.clusterID; isSameCluster {
+		s.leased.hear(req, &answer)
+	} else {
+		s.leased.known = false
+	}
 	s.mustList = s.mustList || s.answered && !answer.RestoredAt.Equal(s.restoredAt) || answer.MustList && !answer.RestoredAt.Equal(s.listed)
 	if s.awaitedAt = (time.Time{}); answer.MustList {
 		s.awaitedAt = answer.Progress
@@ -233,7 +237,7 @@ func (s *LeaseSource) beginResync(ctx context.Context) (tooLate []TooLate, err e
 		if err != nil {
 			return tooLate, err
 		}
-		s.hear(answer)
+		s.hear(&req, answer)
 	}
 	s.listed, s.mustList, s.released, s.relist, s.anew = s.restoredAt, false, false, false, false
 	// Until then, a plain lease may yet turn out to have ended before its renewal. A run that knows no progress goes by an earlier one's resync.
@@ -388,7 +392,7 @@ func (s *LeaseSource) flush(ctx context.Context, final api.LeaseRequest) ([]TooL
 		} else if err != nil {
 			return tooLate, err
 		}
-		if s.hear(answer); needsRestating(&req, answer) {
+		if s.hear(&req, answer); needsRestating(&req, answer) {
 			done = false
 			continue
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// A standingScope is a source's lease scope. It goes in each request until a cluster has acknowledged it.
+// A standingScope is a source's lease scope. It goes in each request until an answer to one that had it says that it is in force.
 type standingScope struct {
 	scope api.LeaseScope
 	known bool
@@ -19,6 +19,11 @@ func (s *standingScope) set(scope api.LeaseScope, shared bool) {
 		!slices.Equal(scope.Prefixes, s.scope.Prefixes) || !slices.Equal(scope.Ranges, s.scope.Ranges) {
 		*s = standingScope{scope: api.LeaseScope{Prefixes: append([]netip.Prefix{}, scope.Prefixes...), Ranges: slices.Clone(scope.Ranges), Unbounded: scope.Unbounded, Reserved: scope.Reserved}}
 	}
+}
+
+// hear follows an answer from the same cluster as before.
+func (s *standingScope) hear(req *api.LeaseRequest, answer *api.LeaseResponse) {
+	s.known = s.known || req.IsStated() && !answer.ScopeOvertaken
 }
 
 // due returns what the next request is to state.

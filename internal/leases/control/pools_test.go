@@ -7,8 +7,10 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
@@ -93,4 +95,22 @@ func TestAPoolGivesWayToItsSourcesEarliestLeaseInAnyOrder(t *testing.T) {
 	s.send(api.LeaseRequest{Source: "sched", Events: []api.Event{lease("lab", 150), lease("office", 50)}})
 	s.wantHolders(100, "office")
 	s.wantHolders(200, "lab")
+}
+
+func TestAProgramsScopeComesIntoForceWhateverItSendsFirst(t *testing.T) {
+	for how, begin := range map[string]func(*desk, *client.LeaseSource){
+		"a list":                      func(d *desk, s *client.LeaseSource) { d.lists(s, 600) },
+		"less than its last run said": func(d *desk, s *client.LeaseSource) { d.sends(s, at(499)) },
+		"events and no time":          func(d *desk, s *client.LeaseSource) { d.sends(s, time.Time{}, leased(550, 9, "db")) },
+	} {
+		t.Run(how, func(t *testing.T) {
+			d, s := restarted(t)
+			d.sendOnly("file", officeRange(600))
+			s.Resumes = true
+			s.SetLeaseScope(api.LeaseScope{Prefixes: prefixes("10.0.0.0/31")})
+			begin(d, s)
+			d.sends(s, at(700))
+			d.wantHolders(700, "", "", "office")
+		})
+	}
 }
