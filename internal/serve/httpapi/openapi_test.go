@@ -5,6 +5,7 @@ import (
 	"encoding"
 	"encoding/json"
 	"flag"
+	"fmt"
 	"go/ast"
 	"go/parser"
 	"go/token"
@@ -194,6 +195,8 @@ func (d *description) schema(t reflect.Type) object {
 		return d.schema(t.Elem())
 	case reflect.Slice, reflect.Array:
 		return object{"type": "array", "items": d.schema(t.Elem())}
+	case reflect.Map:
+		return object{"type": "object", "additionalProperties": d.schema(t.Elem())}
 	case reflect.Struct:
 		d.schemas[t.Name()] = object{"type": "object", "description": d.comments[t.Name()], "properties": d.properties(t)}
 		return object{"$ref": "#/components/schemas/" + t.Name()}
@@ -206,6 +209,9 @@ func (d *description) schema(t reflect.Type) object {
 		return object{"type": "boolean"}
 	case reflect.Float64:
 		return object{"type": "number"}
+	}
+	if zero := reflect.Zero(t); !zero.CanInt() && !zero.CanUint() {
+		panic(fmt.Sprint("BUG: no schema for ", t))
 	}
 	return object{"type": "integer"}
 }
