@@ -179,6 +179,21 @@ func (m member) follows(since, until hop.Window) bool {
 	return m.Since < min(until, since+explainsAfter) && (m.weight() == 2 && m.Level != Region || m.Since <= since+together+2*(m.Found-m.Since))
 }
 
+// seenWell returns how many services are known to be well in the members' place. Each region goes by its member that saw
+// fewest, since the first to show saw the others well. A region sees only what it calls, so the one that saw most counts.
+func seenWell(members []member) (most int) {
+	fewest := map[string]int{}
+	for _, m := range members {
+		if well, has := fewest[m.CountedBy]; !has || m.Well < well {
+			fewest[m.CountedBy] = m.Well
+		}
+	}
+	for _, well := range fewest {
+		most = max(most, well)
+	}
+	return most
+}
+
 // blamePlace reports whether some members that began together are more than a coincidence. Two services with workloads
 // elsewhere are. One that runs only in the place counts for half, and then most roots of that time must be among them.
 // None are if as many services are well there. But one that has failed over from a zone looks well in it, so three with workloads elsewhere always blame a zone.
@@ -190,7 +205,7 @@ func blamePlace(members []member, roots []*Ranked) bool {
 	for _, w := range weights {
 		weight, spared = weight+w, spared+w/2
 	}
-	if n := len(weights); (spared < 3 || members[0].Level != Zone) && !slices.ContainsFunc(members, func(m member) bool { return m.Well < n }) {
+	if (spared < 3 || members[0].Level != Zone) && seenWell(members) >= len(weights) {
 		return false
 	}
 	if least := 3 + min(int(members[0].Level), 1); spared > 1 || weight < least {
