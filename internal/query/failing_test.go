@@ -137,3 +137,18 @@ func TestARelaysFailuresBetweenTwoOfItsOutagesHaveARow(t *testing.T) {
 	}
 	want(t, rows, "[gateway 12 true]")
 }
+
+func TestACallerThatAGatewayRefusesForOneServiceHasARowForItsFailuresAtAnother(t *testing.T) {
+	n := newShop()
+	giveRole(n, "gw", api.RoleGateway)
+	n.Add(0, ago(290), 50, "web", "gw", "checkout").Fail(40)
+	n.Add(0, ago(290), 100, "web", "gw", "search").Fail(8)
+	since, until := ago(290).Window(), ago(280).Window()
+	victim := outage.Victim{Path: outage.Path{Caller: "web", Via: "gw"}, Since: since, Until: until, Count: outage.Count{Calls: 50, Bad: 40}, RejectedAt: "gw"}
+	n.Records = []outage.Record{{Service: "checkout", Outage: outage.Outage{Since: since, Until: until, Ending: outage.Recovered, Victims: []outage.Victim{victim}}}}
+	var rows []string
+	for _, f := range edgesOf(t, n, Filter{Range: Range{To: ago(280).UTC(), Since: 10 * time.Second}}).Failing {
+		rows = append(rows, fmt.Sprint(f.Callee, " ", f.Failed, " ", f.Inconclusive))
+	}
+	want(t, rows, "[checkout 40 false search 8 true]")
+}

@@ -28,7 +28,13 @@ func isFailing(c hop.Count) bool { return c.Failed > 0 && c.Failed*100 >= c.Flow
 func mayBeListed(all, recent hop.Count) bool { return isFailing(all) || isFailing(recent) }
 
 // victimEnds has when each pair was last a victim, or 0 if it still is. A pair ends at the service, or where its calls were rejected.
-type victimEnds map[shard.Pair]hop.Window
+type victimEnds map[victimPair]hop.Window
+
+type victimPair struct {
+	shard.Pair
+	// rejected means that the outage is of a service beyond the callee. It accounts for no call that passes there to another.
+	rejected bool
+}
 
 // victimEnds has only the victims of the range. An outage may have others before or after it, which account for none of its failures.
 func (r *reading) victimEnds() victimEnds {
@@ -44,22 +50,27 @@ func (r *reading) victimEnds() victimEnds {
 }
 
 func (ends victimEnds) add(p *plan, service string, v *outage.Victim) {
-	callees := []string{service, cmp.Or(v.RejectedAt, service)}
-	if v.Relay {
-		callees = append(callees, head(viaOf(v), 1)...)
-	}
-	for _, callee := range callees {
-		if pair := p.pairOf(v.Caller, callee); ends.has(pair) {
-			ends[pair] = laterEnd(ends[pair], v.Until)
+	note := func(callee string, rejected bool) {
+		pair := victimPair{p.pairOf(v.Caller, callee), rejected}
+		if end, has := ends[pair]; has {
+			ends[pair] = laterEnd(end, v.Until)
 		} else {
 			ends[pair] = v.Until
 		}
 	}
+	note(service, false)
+	if v.RejectedAt != "" {
+		note(v.RejectedAt, true)
+	}
+	if v.Relay && v.Via != "" {
+		note(viaOf(v)[0], false)
+	}
 }
 
 func (ends victimEnds) has(pair shard.Pair) bool {
-	_, has := ends[pair]
-	return has
+	_, has := ends[victimPair{pair, false}]
+	_, rejected := ends[victimPair{pair, true}]
+	return has || rejected
 }
 
 // A suspect is some ways of one pair, all confirmed or none, of which some calls failed.
@@ -76,13 +87,14 @@ func (s *suspect) ended(ends victimEnds) (until hop.Window, was bool) {
 	if len(ends) == 0 {
 		return 1, false
 	}
-	pairs := append(make([]shard.Pair, 0, 8), s.Pair)
+	pairs := append(make([]victimPair, 0, 8), victimPair{s.Pair, false}, victimPair{s.Pair, true})
 	if s.target != 0 {
-		pairs = append(pairs, shard.NewPair(s.Pair.Caller(), s.target))
+		target := shard.NewPair(s.Pair.Caller(), s.target)
+		pairs = append(pairs, victimPair{target, false}, victimPair{target, true})
 	}
 	for n := range s.ways {
 		for i := range s.ways[n].Via.Len() {
-			pairs = append(pairs, shard.NewPair(s.Pair.Caller(), s.ways[n].Via.At(i)))
+			pairs = append(pairs, victimPair{shard.NewPair(s.Pair.Caller(), s.ways[n].Via.At(i)), false})
 		}
 	}
 	until = 1
