@@ -134,6 +134,8 @@ type RegionStatus struct {
 	// LagSeconds is how far the answering region's copy of this one's leases is complete behind the clock. That
 	// includes the lag of this one's own lease sources. It is left out until there is a copy.
 	LagSeconds *float64 `json:"lag_seconds,omitempty"`
+	// CopyProblem says why that copy has been stuck for some seconds, if it has.
+	CopyProblem string `json:"copy_problem,omitempty"`
 	// The watermarks are the region's own, as of its last heartbeat.
 	SettledBefore time.Time `json:"settled_before,omitzero"`
 	FinalBefore   time.Time `json:"final_before,omitzero"`

@@ -76,8 +76,12 @@ func (w *warnings) ofCopies(view *control.View, to, now hop.Time) {
 			if c.AsOf != 0 {
 				state = "was last current at " + stamp(c.AsOf)
 			}
+			advice := `If this lasts, see whether "leasemap regions" reaches ` + p.Name + ", and whether either region's nodes are short of CPU."
+			if p.Stuck != "" {
+				advice = `It is stuck, and "leasemap regions" says why.`
+			}
 			w.add(api.WarnLeaseSourceBehind, "The copy of region %s's leases %s, so calls to and from its new workloads may be unattributed, or charged to previous tenants. "+
-				`They are corrected when it catches up. If this lasts, see whether "leasemap regions" reaches %[1]s, and whether either region's nodes are short of CPU.`, p.Name, state)
+				"They are corrected when it catches up. %s", p.Name, state, advice)
 		}
 	}
 }

@@ -287,7 +287,7 @@ func (f *Fleet) List(view *control.View) api.RegionsAnswer {
 		}
 		if config, p := own.Peer(reach.Name), peers[reach.Name]; config != nil && p != nil {
 			s.Ranges, s.At, s.RoundTripSeconds = config.Ranges, config.At, p.roundTrip().Seconds()
-			s.ClusterVersion = int(p.lastHeard().Version)
+			s.ClusterVersion, s.CopyProblem = int(p.lastHeard().Version), config.Stuck
 			if copied := view.Copies[config.Name].Progress; copied > control.NoProgress {
 				s.LagSeconds = new(max(0, time.Duration(view.Clock-copied).Seconds()))
 			}

@@ -59,6 +59,9 @@ type follower struct {
 	drained bool
 	// backlog counts the pages in a row that have left more.
 	backlog int
+	// pages counts those that have been stored.
+	pages int
+	stall stall
 	// ahead, unless nil, is the page after the one that is being stored.
 	ahead *fetching
 	// concurrent is false in tests, where what would overlap is done at once.
@@ -82,19 +85,9 @@ func (f *follower) start(group *sync.WaitGroup, work func()) {
 }
 
 func (f *follower) run(ctx context.Context, log *slog.Logger) {
-	var failing string
 	for f.concurrent = true; ctx.Err() == nil; {
 		next := time.After(followEvery)
-		more, err := f.round(ctx)
-		switch {
-		case err != nil && ctx.Err() == nil && err.Error() != failing:
-			failing = err.Error()
-			log.Warn("can't copy a region's leases", "region", f.region, "error", err)
-		case err == nil && failing != "":
-			failing = ""
-			log.Info("copying a region's leases again", "region", f.region)
-		}
-		if more {
+		if f.step(ctx, log, time.Now) {
 			continue
 		}
 		select {
@@ -280,6 +273,7 @@ func (r *round) finish(ctx context.Context, clock hop.Time, request *LeasesReque
 		r.copy.Unlisted, r.unlisted = false, nil
 	}
 	r.copy.Copied, r.copy.Progress, r.drained = copied, progress, !page.More
+	r.pages++
 	return more, nil
 }
 
@@ -332,8 +326,8 @@ func (r *round) copyPage(table *lease.Table, request *LeasesRequest, page *Lease
 func (r *round) copyAddress(table *lease.Table, a AddressTenures, from hop.Time) {
 	var want []api.Claim
 	for _, t := range a.Tenures {
-		// A name that the region's own can't be put before leaves its owner unknown.
-		if t.Service = r.regions.StoredName(r.region, t.Service); t.Service == r.source || len(t.Service) > api.MaxNameBytes {
+		// An owner that this region would refuse, as for a name that the region's own can't be put before, is unknown.
+		if t.Service = r.regions.StoredName(r.region, t.Service); t.Service == r.source || t.Claim(a.Address).Check() != nil {
 			t = lease.Tenure{From: t.From, Until: t.Until, Service: r.source, Workload: r.source, Reserved: t.Reserved}
 		}
 		if t.Reserved {

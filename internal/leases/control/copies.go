@@ -11,6 +11,9 @@ import (
 // copyLag is how old a copy of a peer's leases is when answers name it. That is 5 s, less the second by which the clock may trail.
 const copyLag = 4 * time.Second
 
+// ExplainCopy is the action that records a peer's Stuck, from version 9 on. The API has none such.
+const ExplainCopy api.RegionAction = "explain"
+
 // Copied is how far a peer's leases have been copied. It is logged in one entry with the last claims of its page,
 // and lasts as long as its source's epoch. So any follower can go on from it.
 type Copied struct {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
@@ -128,4 +129,44 @@ func TestADoubtOutlastsAStatementThatSaysLess(t *testing.T) {
 	}
 	east.table.Confine("region:west", ranges, sec(1200), east.table.DoubtsOf(nil).Within(ranges))
 	east.wantDoubted(1250, 4)
+}
+
+// The peer's verdicts say who is next once a term has ended, however far off that is.
+func TestACopysClaimsMayBeginInTheFuture(t *testing.T) {
+	const termEnds = 9000
+	for _, c := range []struct {
+		version compat.Version
+		source  string
+		want    api.Code
+	}{{compat.Second, "region:west", ""}, {compat.Second, "own", api.CodeFutureTime}, {compat.First, "region:west", api.CodeFutureTime}} {
+		s := newScenarioAt(t, c.version)
+		s.addRegion("west", "10.0.0.4/30")
+		claim := func(service string, sure api.Period) api.Claim {
+			return api.Claim{Address: netip.PrefixFrom(host(5), 32), Workload: service, Service: service, Sure: sure}
+		}
+		_, refusal := s.try(api.LeaseRequest{Source: c.source, Open: true, Run: "1", CompleteBefore: at(s.now), Claims: []api.Claim{
+			claim("laptop", api.Period{From: at(s.now), Until: at(termEnds)}), claim("printer", api.Period{From: at(termEnds)}),
+		}})
+		if refusal != nil && refusal.Code != c.want || refusal == nil && c.want != "" {
+			t.Fatalf("%+v: it is answered with %v", c, refusal)
+		} else if refusal != nil {
+			continue
+		}
+		next, err := s.table.Holder(address.From(address.Shared, host(5)), sec(termEnds))
+		if newest := s.source(c.source).Newest; err != nil || next.Service != "printer" || newest > sec(s.now) {
+			t.Errorf("the next holder is %+v, with error %v, and the source has got to %s", next, err, newest.UTC())
+		}
+	}
+}
+
+func TestWhyACopyIsStuckOutlastsItsPeersWatermarks(t *testing.T) {
+	s := newScenario(t)
+	s.addRegion("west", "10.0.0.4/30")
+	for _, reason := range []string{"no room", ""} {
+		s.commit(EncodeRegionChange(RegionChange{Action: ExplainCopy, Peer: Peer{Name: "west", Stuck: reason}}))
+		s.commit(EncodeRegionChange(RegionChange{Action: MarkRegion, Peer: Peer{Name: "west", ClusterID: "1"}}))
+		if peer := s.view().Regions.Peer("west"); peer.Stuck != reason || len(peer.Ranges) != 1 {
+			t.Errorf("the peer is %+v, want it stuck for %q", peer, reason)
+		}
+	}
 }

@@ -40,6 +40,8 @@ type Peer struct {
 	ClusterID             string `cbor:",omitempty"`
 	// Furthest is how far the flow sources of that cluster have got, in whole windows.
 	Furthest hop.Time `cbor:",omitempty"`
+	// Stuck is why no page of its leases has been stored for some seconds, or empty.
+	Stuck string `cbor:",omitempty"`
 }
 
 // Source returns the name of the lease source that copies the peer's leases.
@@ -129,6 +131,10 @@ func (c *core) changeRegion(change *RegionChange) *api.Error {
 	case change.Action == MarkRegion && active:
 		r.Peers = slices.Clone(r.Peers)
 		r.Peers[i].mark(&p)
+		return nil
+	case change.Action == ExplainCopy && active:
+		r.Peers = slices.Clone(r.Peers)
+		r.Peers[i].Stuck = p.Stuck
 		return nil
 	case change.Action == api.RetireRegion || len(p.At) == 0 && !active:
 		return api.Errorf(api.CodeNotFound, "region %s has not been added to %s", p.Name, r.Name)
@@ -226,7 +232,7 @@ func (c *core) retirePeer(i int) {
 	if r := &c.Regions; r.Peers[i].RetiredAt == 0 {
 		r.Peers = slices.Clone(r.Peers)
 		p := &r.Peers[i]
-		p.RetiredAt, p.Token, p.CA = max(c.Clock, 1), "", ""
+		p.RetiredAt, p.Token, p.CA, p.Stuck = max(c.Clock, 1), "", "", ""
 		if _, known := c.findSource(p.Source()); known {
 			s := c.source(p.Source())
 			s.Progress = s.Progress.Floor()

@@ -39,6 +39,8 @@ func (p *Page) Regions(a *api.RegionsAnswer) {
 	for _, r := range a.Regions {
 		if !r.Reached {
 			p.line(notice, "Region %s %s.", r.Name, r.Problem)
+		} else if r.CopyProblem != "" {
+			p.line(notice, "The copy of region %s's leases is stuck: %s.", r.Name, r.CopyProblem)
 		}
 	}
 }
