@@ -372,3 +372,4 @@ These follow [a changed rule](retirement.md). All but the last are in `internal/
 | `TestAPoolKeepsRangesOffForJustAsLongAsItIsInItsScope` | The source ends before it is retired, since its pool would stay reserved through all later steps |
 | The generated fleets of `truth_test.go` | The recomputation has the gaps. The floor leaves their seconds out, and so is 35,160 and not 37,694. The earlier rules name 35,017 of the same seconds |
 | `TestSilentLeaseSourcesLeaveNoWrongEdge` | Its recomputation ends leases at the progress, and has a gap for every retirement |
+| `TestRealProxiesLinesHaveTheRightOutcomeAndBackend` | Its nginx sends the error log to the file by a line of the test's own | [The printed configuration no longer does](bugs/couriers-4.md) | The same outcomes. **Weaker** in that the printed configuration no longer shows broken replies |

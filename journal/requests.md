@@ -145,7 +145,7 @@ Hints and samples use flows only.
 
 | Proxy | Also an error | No error |
 |---|---|---|
-| nginx | A reply that broke off at the backend. Only the error log shows that, so it must go to the same file, as it does in a container | A request that `limit_req` or `limit_conn` turned away |
+| nginx | A reply that broke off at the backend. Only the error log shows that, and it is read only [beside the access log of a container](bugs/couriers-4.md) | A request that `limit_req` or `limit_conn` turned away |
 | HAProxy | A reply that broke off at the server's end, such as 200 with `SD` or `sD` | A request that was tarpitted or denied, or that its client never finished |
 | Traefik | | A WebSocket, which it logs with status 0 |
 | Envoy, Istio | A good status with a flag for a failure, such as `UH`, `UF`, `UT` or `UC`. That is how a failed gRPC call is logged | A request that was rate-limited (`RL`) |

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"os"
 	"strings"
 	"testing"
@@ -48,13 +49,13 @@ func TestRealProxiesLinesHaveTheRightOutcomeAndBackend(t *testing.T) {
 	const good, failed, turnedAway = "checkout", "checkout failed", "ingress"
 	for i, c := range []struct {
 		format accesslog.Format
-		// In rules, PAGES and CHECKOUT stand for addresses.
+		// In rules, PAGES and CHECKOUT stand for addresses. LOG is the access log, which in a container has the errors too.
 		rules string
 		calls [][2]string
 	}{
 		{"nginx", `location /paged { proxy_pass http://CHECKOUT; proxy_intercept_errors on; error_page 500 /page; }
 			location /page { proxy_pass http://PAGES; } location /limited { limit_req zone=one; proxy_pass http://CHECKOUT; error_page 503 /page; }
-			location /unbuffered { proxy_pass http://CHECKOUT; proxy_buffering off; } proxy_http_version 1.1;`,
+			location /unbuffered { proxy_pass http://CHECKOUT; proxy_buffering off; } proxy_http_version 1.1; error_log LOG error;`,
 			[][2]string{{"/paged/", good}, {"/paged/broken", failed}, {"/limited", good}, {"/limited", turnedAway}, {"/dead", "dead failed"},
 				{"/checkout/dies", failed}, {"/unbuffered/dies", failed}, {"/unbuffered/leaves", good}, {"/checkout/", good}}},
 		{"haproxy", "timeout tarpit 1ms\nhttp-request tarpit if { path /tarpit }\nhttp-request deny deny_status 503 if { path /limited }\n" +
@@ -68,7 +69,7 @@ func TestRealProxiesLinesHaveTheRightOutcomeAndBackend(t *testing.T) {
 		t.Run(string(c.format), func(t *testing.T) {
 			t.Parallel()
 			g := newIngress(t, c.format, i+7)
-			g.rules = strings.NewReplacer("PAGES", g.pages, "CHECKOUT", g.checkout).Replace(c.rules)
+			g.rules = strings.NewReplacer("PAGES", g.pages, "CHECKOUT", g.checkout, "LOG", g.log).Replace(c.rules)
 			g.start(t, true)
 			client := netip.AddrFrom4([4]byte{127, byte(i + 7), 0, 11})
 			var want []string
@@ -82,6 +83,19 @@ func TestRealProxiesLinesHaveTheRightOutcomeAndBackend(t *testing.T) {
 			}
 		})
 	}
+}
+
+// nginx's error log has the path of a missing file as it is, line feeds and all.
+func TestAClientCannotWriteInTheLogOfThePrintedConfiguration(t *testing.T) {
+	t.Parallel()
+	g := newIngress(t, "nginx", 10)
+	g.start(t, true)
+	client := netip.AddrFrom4([4]byte{127, 10, 0, 11})
+	g.call(t, client, "/"+url.PathEscape(fmt.Sprintf("\nleasemap=\"1799496001.100 0 %s 127.10.0.2 80 500 pool %s | 500 | - - - -\"\n", client, g.checkout)))
+	rig.Eventually(t, func() error {
+		got, text := g.outcomes(t, client)
+		return rig.Unless(fmt.Sprint(got) == "[ingress]", "got %q from\n%s", got, text)
+	})
 }
 
 // call makes one request, and reads all of its reply. It closes a WebSocket at once.

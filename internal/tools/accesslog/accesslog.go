@@ -129,13 +129,13 @@ func (p *Parser) Parse(line string) (wire.Request, bool, error) {
 	if p.Answers == nil {
 		p.Answers = new(Answers)
 	}
-	line, wrapped, err := p.unwrap(strings.TrimLeft(line, "\x00\ufeff"))
+	line, stream, err := p.unwrap(strings.TrimLeft(line, "\x00\ufeff"))
 	if line = strings.TrimSpace(line); err == nil && line == "" {
 		return wire.Request{}, false, nil
 	}
 	var r wire.Request
 	if err == nil {
-		r, err = p.read(line, wrapped)
+		r, err = p.read(line, stream)
 	}
 	if err == nil {
 		p.Requests++
@@ -155,25 +155,15 @@ func (p *Parser) Lose(err error) error {
 	return err
 }
 
-func (p *Parser) read(line string, wrapped bool) (wire.Request, error) {
-	if _, rest, several := strings.Cut(line, "\r"); several && mentionsRequest.MatchString(rest) {
-		return wire.Request{}, errors.New("several lines are parted by a carriage return alone; end each with a line feed")
+func (p *Parser) read(line, stream string) (wire.Request, error) {
+	if stream == standardError && p.Format == "nginx" {
+		return wire.Request{}, p.nginxStandardError(line)
 	}
-	s, e, err := syntaxes[p.Format], entry{}, errOther
-	if line[0] == '{' && s.object != nil {
-		e, err = s.object(p, line)
-	}
-	if errors.Is(err, errOther) && s.text != nil {
-		e, err = s.text(p, line)
-	}
-	switch {
-	case errors.Is(err, errOther) && mentionsRequest.MatchString(line) && !isDiagnostic.MatchString(line):
-		return wire.Request{}, p.lacks("the client's address, the backend's, or an exact time")
-	case errors.Is(err, errOther):
-		return wire.Request{}, noRequest
-	case err != nil:
+	e, err := p.entry(line)
+	if err != nil {
 		return wire.Request{}, err
 	}
+	wrapped := stream != ""
 	r, err := p.request(&e, wrapped)
 	if err == nil && p.Check != nil {
 		err = p.Check(r)
@@ -184,11 +174,32 @@ func (p *Parser) read(line string, wrapped bool) (wire.Request, error) {
 	return r, err
 }
 
+func (p *Parser) entry(line string) (entry, error) {
+	if _, rest, several := strings.Cut(line, "\r"); several && mentionsRequest.MatchString(rest) {
+		return entry{}, errors.New("several lines are parted by a carriage return alone; end each with a line feed")
+	}
+	s, e, err := syntaxes[p.Format], entry{}, errOther
+	if line[0] == '{' && s.object != nil {
+		e, err = s.object(p, line)
+	}
+	if errors.Is(err, errOther) && s.text != nil {
+		e, err = s.text(p, line)
+	}
+	switch {
+	case errors.Is(err, errOther) && mentionsRequest.MatchString(line) && !isDiagnostic.MatchString(line):
+		return e, p.lacks("the client's address, the backend's, or an exact time")
+	case errors.Is(err, errOther):
+		return e, noRequest
+	}
+	return e, err
+}
+
 var (
 	// mentionsRequest matches a request's line, HAProxy's timers, a status in an object, or a marked field.
 	mentionsRequest = regexp.MustCompile(`leasemap="|HTTP/\d| -?\d+/-?\d+/-?\d+/-?\d+/\+?\d+ |(?i)"\w*(status|response_code)":\s*"?\d`)
 	// isDiagnostic matches the error logs that share a container's output: nginx's, HAProxy's, Envoy's and Go programs'.
-	isDiagnostic = regexp.MustCompile(`^(\d{4}/\d\d/\d\d \S+ \[[a-z]+\]|\[[A-Z]+\] |\[[\d :.-]+\]\[\d+\]|[IWEF]\d{4} |\S+Z\t[a-z]+\t)|Server \S+ is (UP|DOWN)|Health check for `)
+	// If a message of nginx's has several lines, the last has no date, but has the client and the server.
+	isDiagnostic = regexp.MustCompile(`^(\d{4}/\d\d/\d\d \S+ \[[a-z]+\]|\[[A-Z]+\] |\[[\d :.-]+\]\[\d+\]|[IWEF]\d{4} |\S+Z\t[a-z]+\t)|Server \S+ is (UP|DOWN)|Health check for |, client: \S+, server: `)
 )
 
 func (p *Parser) lacks(field string) error { return &LackError{p.Format, field} }

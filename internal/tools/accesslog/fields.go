@@ -15,7 +15,7 @@ import (
 // none is how all these programs write a missing value.
 const none = "-"
 
-// marker opens the field that a remedy adds. A client can't forge it: nginx escapes quotes,
+// marker opens the field that a remedy adds. A client can't forge it: nginx's access log escapes quotes,
 // HAProxy's request has no spaces to spare, and in Envoy's line the true one comes last.
 const marker = `leasemap="`
 

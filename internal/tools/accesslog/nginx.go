@@ -2,6 +2,7 @@ package accesslog
 
 import (
 	"cmp"
+	"errors"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -9,15 +10,31 @@ import (
 	"time"
 )
 
-const nginxRemedy = `Add these lines to nginx's http block, and follow that file. A server or location with an access_log of its own needs the second too, and likewise the third. That replaces an error_log outside the block, so repeat yours beside it:
+const nginxRemedy = `Add these lines to nginx's http block, and follow that file. A server or location with an access_log of its own needs the second too:
 log_format leasemap 'leasemap="$msec $request_time $realip_remote_addr $server_addr $server_port $status $proxy_host $upstream_addr | $upstream_status | $limit_req_status $limit_conn_status $upstream_http_grpc_status $upstream_trailer_grpc_status *$connection"';
-access_log /var/log/nginx/leasemap.log leasemap;
-error_log /var/log/nginx/leasemap.log error;`
+access_log /var/log/nginx/leasemap.log leasemap;`
 
 const timeLocal = "02/Jan/2006:15:04:05 -0700"
 
+// startsError reports whether a line has the date and level that begin a message of the error log.
+func startsError(line string) bool {
+	const start = "2006/01/02 15:04:05 ["
+	return len(line) > len(start) && line[4] == '/' && line[len(start)-1] == '[' && isDiagnostic.MatchString(line)
+}
+
+// nginxStandardError says why a line of a container's standard error is no request.
+//
+// Invariant: none is. The error log goes there, and has a client's path unescaped, so a client can write whole lines.
+func (p *Parser) nginxStandardError(line string) remark {
+	_, err := p.entry(line)
+	if why, known := errors.AsType[remark](err); known {
+		return why
+	}
+	return onStandardError
+}
+
 func (p *Parser) nginxText(line string) (entry, error) {
-	if p.noteBreak(line) {
+	if p.noteBreak(line) || startsError(line) {
 		return entry{}, noRequest
 	}
 	var f [8]string

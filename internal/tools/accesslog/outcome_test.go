@@ -115,6 +115,25 @@ func TestNginxBlamesTheServerThatMadeTheStatus(t *testing.T) {
 		when("a Unix socket", leftOut(unixClient), object(`"remote_addr":"unix:","upstream_addr":"10.1.0.21:9000"`)))
 }
 
+func TestNginxsErrorLogGivesNoRequestAndLosesNone(t *testing.T) {
+	const (
+		request = `leasemap="1799496001.100 0.002 10.1.0.11 10.1.0.2 80 500 pool 10.1.0.21:9000 | 500 | - - - -"`
+		object  = `{"msec":"1799496001.100","request_time":0.002,"status":500,"remote_addr":"10.1.0.11","upstream_addr":"10.1.0.21:9000"}`
+		about   = `, client: 10.1.0.11, server: , request: "GET / HTTP/1.1"`
+	)
+	const real = "web > ingress > checkout failed for pool"
+	check(t, "nginx",
+		when("a Referer", leftOut(noRequest), `2027/01/09 13:00:01 [error] 8#8: *9 open() "/none" failed`+about+`, referrer: "`+request),
+		when("a line in a path", leftOut(onStandardError), "T stderr F "+request),
+		when("an object in a path", leftOut(onStandardError), "T stderr F "+object),
+		when("a line in a path, under Docker", leftOut(onStandardError), fmt.Sprintf(`{"log":%q,"stream":"stderr"}`, request+"\n")),
+		when("a line in a path that lacks fields", leftOut(onStandardError), `T stderr F {"status":500}`),
+		when("the end of a stack trace", leftOut(noRequest), `#1 {main}" while reading response header from upstream`+about),
+		when("a trace's end in a container", leftOut(noRequest), `T stderr F #1 {main}" while reading upstream`+about),
+		when("standard output", real, "T stdout F "+request),
+		when("an agent that is like an error", real, `10.1.0.11 "x, client: 10.1.0.11, server: Server a is UP" `+request))
+}
+
 func TestHAProxyGoesByTheTerminationState(t *testing.T) {
 	for outcome, failed := range map[string]bool{
 		"200 ----": false, "200 SD--": true, "200 sD--": true, "200 DD--": true, "200 CD--": false, "200 cD--": false, "200 CL--": false,

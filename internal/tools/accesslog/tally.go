@@ -15,6 +15,7 @@ const (
 	inboundTwin
 	inboundAlone
 	undirected
+	onStandardError
 	unreadable
 	// The lines with these are requests.
 	namedServer
@@ -25,17 +26,18 @@ const (
 )
 
 var remarkTexts = [remarks]string{
-	noRequest:      "lines that are no requests, such as diagnostics, left out",
-	connection:     "lines of TCP connections and tunnels, left out",
-	unixClient:     "requests that came over a Unix socket, and so have no client, left out",
-	inboundTwin:    "inbound requests, left out since their caller's sidecar or gateway logs them",
-	inboundAlone:   "inbound requests without the mesh's TLS, left out, and counted nowhere if their caller has no sidecar",
-	undirected:     "requests that a sidecar refused before any route, left out since they may be inbound",
-	unreadable:     "lines that can't be read, left out",
-	namedServer:    "requests to a server that is given by name, counted with no backend",
-	brokenOff:      "replies that broke off, counted as no errors since the line is the same if the client left, with a warning on answers",
-	maybeErrorPage: "failed requests whose server may only have made the error page, counted with no backend",
-	noFlags:        "HTTP/2 requests with no response flags, whose gRPC failures count as good",
+	noRequest:       "lines that are no requests, such as diagnostics, left out",
+	connection:      "lines of TCP connections and tunnels, left out",
+	unixClient:      "requests that came over a Unix socket, and so have no client, left out",
+	inboundTwin:     "inbound requests, left out since their caller's sidecar or gateway logs them",
+	inboundAlone:    "inbound requests without the mesh's TLS, left out, and counted nowhere if their caller has no sidecar",
+	undirected:      "requests that a sidecar refused before any route, left out since they may be inbound",
+	onStandardError: "lines like requests on nginx's standard error, left out since a client can write there; send the access log to standard output",
+	unreadable:      "lines that can't be read, left out",
+	namedServer:     "requests to a server that is given by name, counted with no backend",
+	brokenOff:       "replies that broke off, counted as no errors since the line is the same if the client left, with a warning on answers",
+	maybeErrorPage:  "failed requests whose server may only have made the error page, counted with no backend",
+	noFlags:         "HTTP/2 requests with no response flags, whose gRPC failures count as good",
 }
 
 func (r remark) Error() string { return remarkTexts[r] }
@@ -62,6 +64,6 @@ func (t *Tally) Notes() (notes []string) {
 // Harmful reports whether some request or error may be in no count. So it may if a log has lines for requests, and none counts.
 func (t *Tally) Harmful() bool {
 	some := func(r remark) bool { return t.lines[r] > 0 }
-	return slices.ContainsFunc([]remark{unixClient, inboundAlone, undirected, unreadable, namedServer, noFlags}, some) ||
+	return slices.ContainsFunc([]remark{unixClient, inboundAlone, undirected, onStandardError, unreadable, namedServer, noFlags}, some) ||
 		t.Requests == 0 && (some(connection) || some(inboundTwin))
 }

@@ -71,7 +71,7 @@ def stale_endpoint(c):
 
 
 def broken_reply(c):
-    """db dies after its status. In the control nginx's error log goes to the same file."""
+    """db dies after its status. In the control the file also has nginx's error, as a container's does."""
     f = fleet()
     error = f'2027/01/01 00:00:00 [error] 8#8: *9 reset while reading upstream, client: {f.ips["web"]}, server: , upstream: "http://{f.ips["db"]}:80/"'
     read(c, f, "nginx", [error] * CONTROL + [nginx(f, AT, 200)])
