@@ -43,7 +43,7 @@ type Request struct {
 	// before Time. It is then no request, but a failed witness if each end has had one owner since, and otherwise nothing.
 	Stalled bool `json:"stalled,omitempty"`
 	// SilentSeconds is for a request that Backend did not answer. It says how long before the request's start that address last did.
-	// If the address has changed hands since, or that is over an hour ago, the request counts as one with no backend.
+	// If the address has changed hands since, and within the last hour, the request counts as one with no backend.
 	SilentSeconds uint32 `json:"silent_seconds,omitempty"`
 	// The request began Seconds before Time, and both times may be off by up to PrecisionSeconds. An
 	// end is unattributed if its owner changed in between.

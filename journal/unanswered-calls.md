@@ -9,6 +9,7 @@ A call with no answer shows nothing of who holds the address. Only the leases ca
 ## The rule
 
 A record of an unanswered call has the time at which its address last answered. The join gives it to a callee only if the address has had one owner since.
+For a request only a second owner is a change of hands. A time with no owner, or over an hour before, is no evidence of one. At first it was, which blamed gateways and sound services ([couriers-1](bugs/couriers-1.md), [-2](bugs/couriers-2.md) and [-13](bugs/couriers-13.md)).
 A request otherwise has no backend, and so goes to its upstream's service. A connection otherwise gives nothing, since a pod that is gone leaves such connections behind at every deploy.
 
 Requests already had owners over a span, with their own index, `Reach` and parking. So a stalled connection travels as a request, and the path of flows is untouched.
@@ -36,6 +37,8 @@ Sequence numbers alone would not do, since they seem to go back on a connection 
 
 - At its first start a reader learns the answers in the last 256 MiB of its logs and their plain generations. It took 512 KB at first, which is seconds of a busy log, so one that was installed during an outage knew none. It keeps them in a file, since a checkpoint is written with each batch and they may take 2 MB.
   An address that has never answered goes to its tenant, which is right for a backend that is dead from its first call.
+- Owners are checked for an hour, which bounds the leases that a block needs. So an hour after a change of hands, a gateway that still calls the address has its errors charged to the new tenant, as they were at once in 0.6.0.
+  So they are if the address had no known owner at its last answer.
 - A stall does not page, for the reasons in the table.
 
 ## Tests

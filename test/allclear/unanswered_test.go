@@ -2,6 +2,7 @@ package allclear
 
 import (
 	"fmt"
+	"maps"
 	"net/netip"
 	"slices"
 	"testing"
@@ -63,6 +64,41 @@ func TestAnUnansweredCallIsNeverChargedToTheNextTenant(t *testing.T) {
 		if got != want || !a.IsFinal() {
 			t.Errorf("the callers of %s are %q, want %q", callee, got, want)
 		}
+	}
+}
+
+// The address of the last story goes to mail, so its error has no backend.
+func TestADeadBackendKeepsItsErrorsUntilAnotherHasItsAddress(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const web, ingress, checkout, first = 0, 1, 2, 3
+	stories := []struct {
+		service string
+		silent  uint32
+	}{{"answered-before-any-lease", 200}, {"silent-for-a-day", 26 * 3600}, {"released", 15}, {"replaced", 26 * 3600}}
+	tenants := []api.Event{{Service: "web"}, {Service: "ingress", Role: api.RoleGateway}, {Service: "checkout"}}
+	for _, s := range stories {
+		tenants = append(tenants, api.Event{Service: s.service})
+	}
+	h := startLogged(t, *firstSeed, tenants)
+	at := func(i int) netip.AddrPort { return netip.AddrPortFrom(address(i), 80) }
+	start := h.Now()
+	h.Run(15 * time.Second)
+	h.send(api.Event{Kind: api.Release, Time: h.Now(), Address: address(first + 2), Workload: fmt.Sprint(first+2, start.UnixNano())}, 20*time.Second)
+	h.lease(first+3, api.Event{Service: "mail"}, 20*time.Second)
+	h.Run(10 * time.Second)
+	h.logLine(api.Request{Src: at(web), Dst: at(ingress), Backend: at(checkout), Upstream: "shop", Status: 200})
+	for i, s := range stories {
+		h.logLine(api.Request{Src: at(web), Dst: at(ingress), Backend: at(first + i), Upstream: fmt.Sprint("shop", i), Status: 502, SilentSeconds: s.silent})
+	}
+	h.Run(4 * time.Minute)
+
+	a, got := h.edges(query.Filter{Range: query.Range{From: start, To: start.Add(time.Minute)}}), map[string]int64{}
+	for _, e := range a.Edges {
+		got[e.Callee] += e.Errors
+	}
+	want := map[string]int64{"checkout": 0, "answered-before-any-lease": 1, "silent-for-a-day": 1, "released": 1, "ingress": 1}
+	if !maps.Equal(got, want) || !a.IsFinal() {
+		t.Errorf("the errors are %v, want %v", got, want)
 	}
 }
 

@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"slices"
@@ -39,7 +40,7 @@ type request struct {
 func (r *request) needsMiddlebox() bool { return r.flags&bySidecar == 0 || r.silence != 0 }
 
 const (
-	// forgotten is the silence of a backend that last answered before the leases that are kept.
+	// forgotten is the silence of a backend that last answered over api.MaxRequestSpan ago, which is as far back as owners are checked.
 	forgotten = math.MaxUint16
 	// changedHands stands for the owner of a silent backend that may not be the one that was meant.
 	changedHands = hop.NoMiddlebox
@@ -213,23 +214,30 @@ func (o *owners) resolveThrough(found *parties, spare []flow, requests []request
 	}
 }
 
-// ownerOfEnd returns who owned an end that has been looked up all through a request, or nobody. A backend that did not answer is
-// known to be the one that was meant only if it has had that owner since it last did.
+// ownerOfEnd returns who owned an end that has been looked up all through a request, or nobody. A backend that did not answer
+// belongs to whoever had it when it last did.
+//
+// Invariant: only a second owner is a change of hands. A time with no owner, or too long ago to check, is no evidence of one.
 func (o *owners) ownerOfEnd(w endWord, wide wideAddresses, r *request, e int, v version) hop.Party {
 	if e != callee || r.silence == 0 {
 		return o.soleOwner(w, wide, r.from, r.last, v)
 	}
-	var before hop.Party
-	if answered := max(0, r.from.Add(-time.Duration(r.silence)*time.Second)); r.silence != forgotten {
-		if sole := o.soleOwner(w, wide, answered, r.last, v); sole != 0 {
-			return sole
+	since := r.from.Add(-time.Duration(r.silence) * time.Second)
+	if r.silence == forgotten {
+		since = r.last.Add(-api.MaxRequestSpan)
+	}
+	answerer, same := o.owner(w, wide, max(0, since), v)
+	for only := answerer; same.Until <= r.last; {
+		var next hop.Party
+		next, same = o.owner(w, wide, same.Until, v)
+		if only = cmp.Or(only, next); next != 0 && next != only {
+			return changedHands
 		}
-		before, _ = o.owner(w, wide, answered, v)
 	}
-	if now, _ := o.owner(w, wide, r.last, v); before == 0 && now == 0 {
-		return 0
+	if answerer == 0 || r.silence == forgotten {
+		return o.soleOwner(w, wide, r.from, r.last, v)
 	}
-	return changedHands
+	return answerer
 }
 
 // soleOwner returns who owned an address all through [from, last], or nobody.

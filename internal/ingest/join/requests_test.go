@@ -89,11 +89,29 @@ func (m *model) ownerSince(scope api.Scope, ip wire.Addr, r wire.Request, second
 	return party * hop.Party(oneIf(known))
 }
 
-func (m *model) mayHaveChangedHands(scope api.Scope, r wire.Request) bool {
-	answered, until, knownThen := spanOf(r, r.SilentSeconds)
-	_, _, known := spanOf(r, 0)
+// backendOf returns the owner of a request's backend, unless that is silent and has changed hands.
+func (m *model) backendOf(scope api.Scope, r wire.Request) (_ hop.Party, changed bool) {
+	plain := m.ownerSince(scope, r.Backend, r, 0)
+	if _, _, known := spanOf(r, 0); r.SilentSeconds == 0 || !known {
+		return plain, false
+	}
+	since, until, knownThen := spanOf(r, r.SilentSeconds)
+	if !knownThen {
+		since = (until - 1).Add(-api.MaxRequestSpan)
+	}
 	a, v := m.placed(scope, r.Backend), m.position()
-	return m.ownerSince(scope, r.Backend, r, r.SilentSeconds) == 0 && (knownThen && m.owner(a, v, answered).Party != 0 || known && m.owner(a, v, until-1).Party != 0)
+	first := m.owner(a, v, since).Party
+	seen := map[hop.Party]bool{0: true, first: true}
+	for _, place := range covering(a) {
+		own := m.byAddress[place]
+		for _, e := range own[firstAfter(own, since):firstAfter(own, until-1)] {
+			seen[m.owner(a, v, e.From).Party] = true
+		}
+	}
+	if first == 0 || !knownThen {
+		first = plain
+	}
+	return first, len(seen) > 2
 }
 
 // joinRequests adds the batch's requests to t, one by one, at the newest position.
@@ -105,16 +123,17 @@ func (m *model) joinRequests(t totals, b sent, late bool) {
 			continue
 		}
 		owner := func(ip wire.Addr) hop.Party { return m.ownerSince(scope, ip, r, 0) }
-		if r.SilentSeconds > 0 && m.mayHaveChangedHands(scope, r) {
-			r.Backend, r.DstPort = wire.Addr{}, 0
+		backend, changed := m.backendOf(scope, r)
+		if changed {
+			r.Backend, r.DstPort, backend = wire.Addr{}, 0, 0
 		}
 		add := func(kind hop.Kind, via hop.Party, key hop.Key, failed bool) {
 			t.add(row{deltaKey{window: ended.Window(), late: late, kind: kind, via: via}, key}, hop.Count{Flows: 1, Failed: int64(oneIf(failed))})
 		}
 		client, via, failed := owner(r.Src), hop.NewParty(owner(r.Dst).Service(), hop.Plain), r.Status == 0 || r.Status >= 500
 		if r.Stalled {
-			if callee := owner(r.Backend); client.Service() != hop.Unattributed && callee.Service() != hop.Unattributed {
-				add(hop.Witness, 0, hop.NewKey(client, callee, r.BackendPort), true)
+			if client.Service() != hop.Unattributed && backend.Service() != hop.Unattributed {
+				add(hop.Witness, 0, hop.NewKey(client, backend, r.BackendPort), true)
 			}
 			continue
 		}
@@ -127,7 +146,6 @@ func (m *model) joinRequests(t totals, b sent, late bool) {
 			}
 			continue
 		}
-		backend := owner(r.Backend)
 		t.addByIP(&r, backend, failed && ended >= m.ipsFrom, late)
 		if add(hop.Request, via, hop.NewKey(client, backend, r.BackendPort), failed); r.Upstream != 0 && backend.Service() != hop.Unattributed {
 			add(hop.Served, via, hop.UpstreamKey(backend, r.Upstream), false)

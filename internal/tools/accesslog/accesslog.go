@@ -88,6 +88,8 @@ type entry struct {
 	sidecar, interrupted       bool
 	// unanswered says that the proxy made the status itself, for want of a reply, though it is none of [isGateways].
 	unanswered bool
+	// covered says that the backend gave no reply, though a page or a cache may have given the client any status.
+	covered bool
 	// connection is nginx's number for the client's, with a star before it.
 	connection string
 }
@@ -285,7 +287,7 @@ func (p *Parser) request(e *entry, wrapped bool) (wire.Request, error) {
 	if e.upstream != none {
 		converted.Upstream = wire.UpstreamID([]byte(e.upstream))
 	}
-	converted.SilentSeconds = p.Answers.silence(&converted, e.unanswered)
+	converted.SilentSeconds = p.Answers.silence(&converted, e.covered || e.unanswered && wire.IsError(converted.Status))
 	return converted, nil
 }
 

@@ -16,7 +16,7 @@ import (
 // maxAnswerers bounds Answers at about 4 MB, and 2 MB on disk. Beyond it the older half is forgotten.
 const maxAnswerers = 1 << 17
 
-// Answers has when each backend last answered for an upstream, and each of Traefik's services for a router. The parsers of
+// Answers has when each backend last answered, for each upstream and for any, and each of Traefik's services for a router. The parsers of
 // several logs may share one. A time that is too early does no harm, so a copy is whole until another answerer comes.
 type Answers struct {
 	// last has Unix seconds, by a hash of the two.
@@ -59,19 +59,35 @@ func isGateways(status int64) bool {
 	return status == http.StatusBadGateway || status == http.StatusGatewayTimeout
 }
 
+const (
+	// anyUpstream is that of a line that names none, as after nginx has made an error page.
+	anyUpstream = 0
+	// An answer that is noted over maxDisorder seconds after a later line's end had a wrong clock.
+	maxDisorder = 60
+)
+
+func answererOf(upstream uint32, backend wire.Addr) uint64 {
+	key := binary.LittleEndian.AppendUint32(make([]byte, 0, 20), upstream)
+	for _, word := range backend {
+		key = binary.LittleEndian.AppendUint32(key, word)
+	}
+	return xxhash.Sum64(key)
+}
+
 // silence returns the SilentSeconds of a request, or notes its answer. A proxy may go on calling a dead backend's address, which then gets a new tenant.
 func (a *Answers) silence(r *wire.Request, unanswered bool) uint32 {
 	if r.Backend == (wire.Addr{}) {
 		return 0
 	}
-	key := binary.LittleEndian.AppendUint32(make([]byte, 0, 20), r.Upstream)
-	for _, word := range r.Backend {
-		key = binary.LittleEndian.AppendUint32(key, word)
-	}
-	answerer, began := xxhash.Sum64(key), (r.Time-r.Duration-r.Precision)/int64(time.Second)
-	if r.Status != noReply && !isGateways(int64(r.Status)) && (!unanswered || !wire.IsError(r.Status)) {
-		a.note(answerer, began)
-	} else if last, has := a.last[answerer]; has && last <= began {
+	began, ended := (r.Time-r.Duration-r.Precision)/int64(time.Second), r.Time/int64(time.Second)
+	if r.Status != noReply && !isGateways(int64(r.Status)) && !unanswered {
+		for _, upstream := range [...]uint32{r.Upstream, anyUpstream} {
+			answerer := answererOf(upstream, r.Backend)
+			if last := a.last[answerer]; last < began || last > ended+maxDisorder {
+				a.note(answerer, began)
+			}
+		}
+	} else if last, has := a.last[answererOf(r.Upstream, r.Backend)]; has && last <= began {
 		return uint32(min(began-last+1, math.MaxUint32))
 	}
 	return 0

@@ -61,6 +61,7 @@ const redirect = " : "
 // takeAttempts finds the backend in $upstream_addr, with the help of $upstream_status if that is not empty.
 func (e *entry) takeAttempts(servers, statuses string) {
 	_, group := cutLast(servers, redirect)
+	_, ends := cutLast(statuses, redirect)
 	switch {
 	case e.status == clientClosed || e.status == noReply:
 		e.status = abandoned(servers != none)
@@ -71,12 +72,15 @@ func (e *entry) takeAttempts(servers, statuses string) {
 			group, e.upstream = "", none
 		case i < len(groups)-1:
 			// The line names only the last group's upstream. One with no live server has its name in their place.
-			group = groups[i]
+			if group, ends = groups[i], ""; strings.Count(statuses, redirect) == len(groups)-1 {
+				ends = strings.Split(statuses, redirect)[i]
+			}
 			if _, e.upstream = cutLast(group, " "); strings.Contains(e.upstream, ":") {
 				e.upstream = none
 			}
 		}
 	}
+	e.covered = e.covered || endsUnanswered(ends)
 	for group != "" && !e.backend.IsValid() {
 		var attempt string
 		group, attempt = cutLast(group, ", ")
@@ -84,6 +88,11 @@ func (e *entry) takeAttempts(servers, statuses string) {
 			e.backend = a
 		}
 	}
+}
+
+// endsUnanswered reports whether the last of some attempts has the status of one that got no reply.
+func endsUnanswered(statuses string) bool {
+	return strings.HasSuffix(statuses, "502") || strings.HasSuffix(statuses, "504")
 }
 
 // placeholders has the address that ingress-nginx tries when its balancer has chosen no server.
@@ -163,7 +172,7 @@ func (p *Parser) ingressNginx(line string) (entry, error) {
 			servers = none
 		}
 	} else if !strings.Contains(servers, redirect) {
-		statuses = ""
+		statuses, e.covered = "", endsUnanswered(statuses)
 	}
 	e.takeAttempts(servers, statuses)
 	e.end, e.precision = p.wholeSecond(&r, timeLocal, stamp)

@@ -269,3 +269,36 @@ func TestAnUnansweredRequestSaysSinceWhenItsBackendIsSilent(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyABackendsOwnReplyIsItsAnswerAndTheLatestStands(t *testing.T) {
+	line := func(second int, took, rest string) string {
+		return fmt.Sprintf(`leasemap="17994960%02d.100 %s 10.1.0.11 10.1.0.2 80 %s | - - - -"`, second, took, rest)
+	}
+	const good, dead = "200 pool 10.1.0.21:9000 | 200", "502 pool 10.1.0.21:9000 | 502"
+	for name, c := range map[string]struct {
+		lines []string
+		want  uint32
+	}{
+		"a WebSocket that closes":   {[]string{line(20, "4200", "101 pool 10.1.0.21:9000 | 101"), line(30, "0", dead)}, 21},
+		"a page with no upstream":   {[]string{line(30, "0", "502 - 10.1.0.21:9000 | 502")}, 21},
+		"a page with its status":    {[]string{line(20, "0", "503 pool 10.1.0.21:9000 | 502"), line(30, "0", dead)}, 21},
+		"a page from a server":      {[]string{line(20, "0", "503 pages 10.1.0.21:9000 : 10.1.0.24:80 | 504 : 200"), line(30, "0", "502 - 10.1.0.21:9000 | 502")}, 21},
+		"a stale reply":             {[]string{line(20, "0", "200 pool 10.1.0.21:9000 | 502")}, 11},
+		"an error after that":       {[]string{line(20, "0", "200 pool 10.1.0.21:9000 | 502"), line(30, "0", dead)}, 21},
+		"a retry that is answered":  {[]string{line(20, "0", "200 pool 10.1.0.25:80, 10.1.0.21:9000 | 502, 200"), line(30, "0", dead)}, 11},
+		"another upstream's server": {[]string{line(30, "0", "502 other 10.1.0.21:9000 | 502")}, 0},
+		"a clock that was ahead":    {[]string{line(99, "0", good), line(20, "0", good), line(30, "0", dead)}, 11},
+	} {
+		p := &Parser{Format: "nginx"}
+		var last wire.Request
+		for _, text := range append([]string{line(10, "0", good)}, c.lines...) {
+			var ok bool
+			if last, ok, _ = p.Parse(text); !ok {
+				t.Fatalf("%s is no request", text)
+			}
+		}
+		if last.SilentSeconds != c.want {
+			t.Errorf("%s: the silence is %d s, want %d", name, last.SilentSeconds, c.want)
+		}
+	}
+}

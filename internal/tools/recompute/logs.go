@@ -18,8 +18,8 @@ import (
 //     shows exactly one way. So it does from a backend that is a middlebox, unless it is a relay or a sidecar's,
 //     or that is another middlebox whose log has the same client in the window.
 //  4. It is an error if its status is 500 or more, or it had no reply.
-//  5. A silent backend's owner must also be the same since it last answered, within that span. Otherwise the request has
-//     no backend, unless nobody had the address at either time.
+//  5. A request whose backend was silent has no backend if that has had two owners since it last answered, as far as that
+//     span reaches. Otherwise the backend belongs to its owner at that answer, if it had one and the span reaches it.
 //  6. A stalled connection is a failed witness if both its ends have an owner, and otherwise nothing.
 
 const logged recordKind = "request"
@@ -50,14 +50,26 @@ func (m *Map) countRequest(hops tally, scope api.Scope, r api.Request) {
 		return m.soleOwner(scope, end.Addr(), from, last)
 	}
 	h := newHop(owner(r.Src), owner(r.Dst), 0)
-	if r.SilentSeconds > 0 && r.Time.Sub(from) <= api.MaxRequestSpan && m.mayHaveChangedHands(scope, r, from, last) {
-		r.Backend = netip.AddrPort{}
+	answerer := nobody
+	if r.SilentSeconds > 0 && r.Time.Sub(from) <= api.MaxRequestSpan {
+		since := from.Add(-time.Duration(r.SilentSeconds) * time.Second)
+		if r.Time.Sub(since) <= api.MaxRequestSpan {
+			answerer = m.owner(scope, r.Backend.Addr(), since)
+		} else {
+			since = last.Add(-api.MaxRequestSpan)
+		}
+		if owners := m.ownersThrough(scope, r.Backend.Addr(), since, last); len(slices.DeleteFunc(owners, func(p party) bool { return p == nobody })) > 1 {
+			r.Backend = netip.AddrPort{}
+		}
 	}
 	if r.Backend.IsValid() {
 		if !r.Sidecar && !r.Stalled {
 			h.via = Via(h.callee.service)
 		}
-		if h.callee = owner(r.Backend); h.callee.role != api.RoleService {
+		if h.callee = answerer; answerer == nobody {
+			h.callee = owner(r.Backend)
+		}
+		if h.callee.role != api.RoleService {
 			h.port = r.Backend.Port()
 		}
 	}
@@ -72,30 +84,29 @@ func (m *Map) countRequest(hops tally, scope api.Scope, r api.Request) {
 	hops.add(window.Unix(), h, 1)
 }
 
-// mayHaveChangedHands takes a request whose backend was silent, and its span.
-func (m *Map) mayHaveChangedHands(scope api.Scope, r api.Request, from, last time.Time) bool {
-	backend, answered := r.Backend.Addr(), from.Add(-time.Duration(r.SilentSeconds)*time.Second)
-	if r.Time.Sub(answered) <= api.MaxRequestSpan && m.owner(scope, backend, answered) != nobody {
-		return m.soleOwner(scope, backend, answered, last) == nobody
-	}
-	return m.owner(scope, backend, last) != nobody
-}
-
 // soleOwner returns who owned an address all through [from, last], or nobody.
 func (m *Map) soleOwner(scope api.Scope, address netip.Addr, from, last time.Time) party {
-	owner, network := m.owner(scope, address, from), placeOf(scope, netip.PrefixFrom(address, address.BitLen())).network
+	if owners := m.ownersThrough(scope, address, from, last); len(owners) == 1 {
+		return owners[0]
+	}
+	return nobody
+}
+
+// ownersThrough returns each owner that an address had in [from, last], with nobody as one.
+func (m *Map) ownersThrough(scope api.Scope, address netip.Addr, from, last time.Time) []party {
+	owners, network := []party{m.owner(scope, address, from)}, placeOf(scope, netip.PrefixFrom(address, address.BitLen())).network
 	for _, bits := range m.prefixLengths {
 		prefix, _ := address.Unmap().Prefix(bits)
 		if h := m.leases[place{network, prefix}]; h != nil {
 			first, _ := slices.BinarySearch(h.instants, from.UnixNano())
 			for rest := h.instants[first:]; len(rest) > 0 && rest[0] <= last.UnixNano(); rest = rest[1:] {
-				if m.owner(scope, address, time.Unix(0, rest[0])) != owner {
-					return nobody
+				if owner := m.owner(scope, address, time.Unix(0, rest[0])); !slices.Contains(owners, owner) {
+					owners = append(owners, owner)
 				}
 			}
 		}
 	}
-	return owner
+	return owners
 }
 
 // A LoggedCall is an edge or a relay that requests show.
