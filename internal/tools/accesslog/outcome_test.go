@@ -121,7 +121,7 @@ func TestNginxsErrorLogGivesNoRequestAndLosesNone(t *testing.T) {
 		object  = `{"msec":"1799496001.100","request_time":0.002,"status":500,"remote_addr":"10.1.0.11","upstream_addr":"10.1.0.21:9000"}`
 		about   = `, client: 10.1.0.11, server: , request: "GET / HTTP/1.1"`
 	)
-	const real = "web > ingress > checkout failed for pool"
+	const counted = "web > ingress > checkout failed for pool"
 	check(t, "nginx",
 		when("a Referer", leftOut(noRequest), `2027/01/09 13:00:01 [error] 8#8: *9 open() "/none" failed`+about+`, referrer: "`+request),
 		when("a line in a path", leftOut(onStandardError), "T stderr F "+request),
@@ -130,8 +130,8 @@ func TestNginxsErrorLogGivesNoRequestAndLosesNone(t *testing.T) {
 		when("a line in a path that lacks fields", leftOut(onStandardError), `T stderr F {"status":500}`),
 		when("the end of a stack trace", leftOut(noRequest), `#1 {main}" while reading response header from upstream`+about),
 		when("a trace's end in a container", leftOut(noRequest), `T stderr F #1 {main}" while reading upstream`+about),
-		when("standard output", real, "T stdout F "+request),
-		when("an agent that is like an error", real, `10.1.0.11 "x, client: 10.1.0.11, server: Server a is UP" `+request))
+		when("standard output", counted, "T stdout F "+request),
+		when("an agent that is like an error", counted, `10.1.0.11 "x, client: 10.1.0.11, server: Server a is UP" `+request))
 }
 
 func TestHAProxyGoesByTheTerminationState(t *testing.T) {
