@@ -44,7 +44,11 @@ func (s *state) noteHearing(src *source, r *run, b *wire.Batch, clock hop.Time) 
 	if w := &r.Watch; h.FirstOn == 0 || hop.Time(b.CompleteBefore) > w.Stated || w.Stated == 0 && b.Flows > 0 && hop.Time(b.Latest) >= w.Newest {
 		h.AdvancedAt = s.Uptime
 	}
-	h.FirstOn, h.AliveOn = cmp.Or(h.FirstOn, clock), max(h.AliveOn, min(hop.Time(max(b.Latest, b.CompleteBefore)), clock))
+	spokenOf := hop.Time(max(b.Latest, b.CompleteBefore))
+	if b.Flows > 0 && s.Version >= version8 { // Its progress is its source's, which a later run may have put on it.
+		spokenOf = hop.Time(b.Latest)
+	}
+	h.FirstOn, h.AliveOn = cmp.Or(h.FirstOn, clock), max(h.AliveOn, min(spokenOf, clock))
 	switch {
 	case b.Clock >= 0 && !b.ClockSlow:
 	case b.ClockSlow || b.Clock == HeldUpClock || time.Duration(b.Clock-zeroOffset) < -tolerance:
