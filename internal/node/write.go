@@ -101,7 +101,8 @@ func (n *Node) check(b *wire.Batch, view *control.View) *api.Error {
 		return errStarting
 	}
 	if b.Version4 && n.Version() < compat.Second {
-		return api.Errorf(api.CodeInvalid, "interrupted, stalled and silent_seconds need cluster version %d; leave them out until the upgrade is finalized", compat.Second)
+		// Its sender must keep it: it may have been spooled before a restore, or this node may have yet to hear of the new version.
+		return api.Errorf(api.CodeOverloaded, "interrupted, stalled and silent_seconds need cluster version %d; finalize the upgrade, or leave them out", compat.Second)
 	}
 	if t := hop.Time(max(b.Latest, b.CompleteBefore)); t > clock.Add(view.Settings.FutureLimit) {
 		return api.Errorf(api.CodeFutureTime, "%s is over %v ahead of the cluster's clock, %s",

@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"os"
@@ -195,6 +196,7 @@ func resumeRegions(t *testing.T, dir string, r *record) {
 		}
 	}
 	sites[0].raiseVersion() // West stays as it was.
+	sites[1].checkNewRequestsAreKeptWaiting()
 	for _, s := range sites {
 		s.spoolRequests()
 		s.logRequests(storedWindows + 1)
@@ -210,6 +212,17 @@ func resumeRegions(t *testing.T, dir string, r *record) {
 		s.awaitLines(false, s.endedLines()...)
 	}
 	t.Run("backup", func(t *testing.T) { restoreEast(t, filepath.Join(dir, backupFile), r) })
+}
+
+// A sender may have spooled such a batch for a finalized cluster that has since been restored, and drops one that is invalid.
+func (s *site) checkNewRequestsAreKeptWaiting() {
+	batch := api.FlowRequest{Source: "early", Run: "run", Seq: 1, Requests: s.requestsOf(storedWindows, "api", 502)}
+	batch.Requests[0].SilentSeconds = 5
+	ctx, cancel := context.WithTimeout(s.t.Context(), 3*time.Second)
+	defer cancel()
+	if err := s.client.Post(ctx, "/v1/flows", batch, nil); err == nil || codeOf(err) == api.CodeInvalid {
+		s.t.Fatalf("a request that 0.6.0 can't read got %v", err)
+	}
 }
 
 // endedLines are those of the whole incident. Each outage has the id and the start that the release gave it.
