@@ -86,6 +86,7 @@ containers, with leases up to 90 s late.
 | | [The deploy or place that an outage shares](causes.md) |
 | | [One page for each root, held until it is seen to end](paging.md) |
 | | [When the calls leave a page in doubt](page-or-not.md) |
+| | [No page is lost](lost-pages.md) |
 | | [The map during an outage](map-on-call.md) |
 | | [Telling a new caller from a ghost](ghosts.md) |
 | Replication | [Direct writes to reused segments](wal.md) |

@@ -133,8 +133,8 @@ An *outage* is an interval in which calls to one service go wrong [more than cha
 | `state` | `provisional` until the windows that showed its end are final, in every region. What is found after those is another outage, even if it began as early. A late lease may correct or withdraw it until then |
 | `unwatched_since`, `not_seen_to_recover` | Only good calls end an outage, and only if a port at which it failed answers again. Until then it becomes no milder. It goes on while its probes or logs are missing, and is given up after a watched hour with no calls, or once those sources have ended |
 | `released` | Some calls went to addresses that the service last held. Those count if it has none left, or their caller no longer gets through. Their edges stay on `(unattributed)`, or on the address's new tenant |
-| `severity` | `critical` if at least 5% of the service's calls in one region go wrong, and then until fewer do beyond chance. That leaves out [expected failures](../docs/operating.md#expected-failures), machines' calls, and a `closed_port`, at which no call has been seen to succeed, unless callers that used to get through have moved there. It also leaves out the `excuse` `turned_away`: a middlebox returns errors of its own to lesser callers, who get no less than they did, while it serves others, as a rate limit does. If spans fail more than all requests do, their share counts |
-| `root`, `caused_by` | A critical outage explains that of a victim which began from a minute before it to 15 minutes after, for as long as it lasts. One that nothing explains is a root. So are all in a cycle that nothing else explains. A service that reaches nobody is not explained by a callee that serves all others, and explains such callees if it has several |
+| `severity` | `critical` if at least 5% of the service's calls in one region go wrong, and then until its victims' good calls show fewer beyond chance. That leaves out [expected failures](../docs/operating.md#expected-failures), machines' own calls, and a `closed_port`, at which no call has been seen to succeed, unless callers that used to get through have moved there. It also leaves out the `excuse` `turned_away`: a middlebox returns errors of its own to lesser callers, who get no less than they did, while it serves others, as a rate limit does. If spans fail more than all requests do, their share counts |
+| `root`, `caused_by` | A critical outage explains that of a victim which began from a minute before it to 15 minutes after, for as long as it lasts, unless that would [lose a page](lost-pages.md). One that nothing explains is a root. So are all in a cycle that nothing else explains. A service that reaches nobody is not explained by a callee that serves all others, and explains such callees if it has several |
 | `or_root`, `may_be_root` | The services whose fault would give [the same calls](../docs/limits.md). Their own outages have `may_be_root` |
 | `pages` | It is a critical root that goes on, and a whole window has ended since it showed. If under half of the flows fail, as in a redeploy with late leases, a settled window must show it, or 3 minutes of open ones. It pages until its end has settled, for 5 minutes at most, since good calls may be those of an address's next tenant. An import never pages |
 | `deploy` | The service got a new `version` in the 15 minutes before. `versions` has the failed calls and the workloads of each, and no rate, since good calls are not counted by workload. It is `confined` if the failures beyond the usual rate all went to the new one |

@@ -34,15 +34,14 @@ func (j *judging) noteFacts(o *open) {
 	case o.UnwatchedSince == 0:
 		o.UnwatchedSince = j.w.At
 	}
-	o.Held = o.Grave && o.Recovering && j.w.Finality == Open
-	if !o.Held && (last.At == j.w.At || j.Total != j.before && (!o.Released || j.w.Finality != Open)) {
-		// What was last seen stands while calls are missing, so losing sight of an outage never makes it milder.
-		if j.advanceStretch(o); !j.unwatched(o) {
-			j.measure(o, members)
-		}
+	o.Held = o.Grave && o.Recovering && j.w.Finality == Open && (o.Held || last.At == j.w.At) // Good calls that have settled hold nothing.
+	if !o.Held && (last.At == j.w.At || j.Total != j.before) {
+		j.advanceStretch(o)
+		j.measure(o, members)
 	}
-	o.Sure = o.Sure || j.w.Finality != Open || o.Last >= o.Found+overdue || j.kind > Refused || o.Dark || 2*recentBad(members) >= o.Recent
-	if bad := recentBad(members); !o.Recovering {
+	bad := recentBad(members)
+	o.Sure = o.Sure || j.failsForGood(o) || o.Last >= o.Found+overdue || o.isUnlikeRedeploy(bad)
+	if !o.Recovering {
 		o.Grave = !o.Fresh && (Count{max(o.Recent, bad), bad}).pagingShare(o.Grave) >= criticalShare
 	}
 }
@@ -87,44 +86,15 @@ func (p *path) hasOnlySurplus(now hop.Window, rate float64) bool {
 	return servedRate(before, since) < rate && (served.share() >= even || favours(served, max(served.share(), minUsual), even) < strong)
 }
 
-func recentBad(members []*path) (bad int64) {
-	for _, p := range members {
-		bad += p.Recent.Bad
-	}
-	return bad
+// failsForGood reports whether this window has bad calls of an outage that no late lease can take from it.
+func (j *judging) failsForGood(o *open) bool {
+	return j.w.Finality != Open && slices.ContainsFunc(j.signal.Rows, func(r Row) bool {
+		p := find(j.Paths, r.Path)
+		return r.Bad > 0 && !r.Parked && p != nil && p.Outage == o.ID
+	})
 }
 
-// advanceStretch does not depend on which sources are missing, since the stretch gives an outage its ports, and so its end.
-func (j *judging) advanceStretch(o *open) {
-	if o.Stretch[len(o.Stretch)-1].At != j.w.At {
-		o.Stretch = with(o.Stretch, cell{At: j.w.At, Before: j.before})
-	}
-	for len(o.Stretch) > calmFor {
-		calls := j.Total.minus(o.Stretch[1].Before).Calls
-		if len(o.Stretch) <= maxCells && calls < stretchCalls && (len(o.Stretch) <= shortStretch || calls < fewestCalls) {
-			break
-		}
-		o.Stretch = o.Stretch[1:]
-	}
-}
-
-// measure counts an outage's latest stretch.
-func (j *judging) measure(o *open, members []*path) {
-	calls, bad, recent := j.Total.minus(o.Stretch[0].Before).Calls, int64(0), make([]Count, len(members))
-	for i, p := range members {
-		cells := from(p.Cells, o.Stretch[0].At)
-		recent[i] = sum(cells)
-		bad += recent[i].Bad
-		for _, c := range cells {
-			calls += c.Calls - c.seen().Calls
-		}
-	}
-	// Callers that back off from a dead port, beside a checker of another, don't make its outage milder.
-	if j.isDark(o) && (Count{calls, bad}).share() < (Count{o.Recent, recentBad(members)}).share() {
-		return
-	}
-	o.Recent = calls
-	for i, p := range members {
-		p.Recent = recent[i]
-	}
+// isUnlikeRedeploy reports whether no redeploy with late leases gives such an outage, with so many bad calls in its stretch.
+func (o *Outage) isUnlikeRedeploy(bad int64) bool {
+	return o.Kind > Refused || o.Dark || 2*bad >= o.Recent
 }

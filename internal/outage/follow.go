@@ -6,10 +6,6 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// The stretch that gives an outage's severity has calmFor windows and stretchCalls calls, as far as the outage and maxCells allow.
-// It has no more than shortStretch windows if those have fewestCalls.
-const stretchCalls, shortStretch, fewestCalls = 2000, 30, 100
-
 // Windows that are still open after overdue more wait for a lease source that has stopped, and so hold back no page for calls that still fail.
 const overdue = 18
 
@@ -41,7 +37,7 @@ type open struct {
 	After Count
 	// Idle counts the watched windows since its members' last call.
 	Idle int
-	// Stretch has the latest windows in which the service had calls. Only their times and Before are set.
+	// Stretch has the latest windows in which the service had calls. Each has its time, Before, and machines' good calls.
 	Stretch []cell
 }
 
@@ -51,14 +47,17 @@ func (l *detector) outage(id int) *open {
 
 // follow takes an outage through this window.
 func (j *judging) follow(o *open) {
-	if o.Fresh = o.Fresh && (j.w.Partial || !o.Sure && j.w.Finality == Open); o.Wide {
+	if o.Fresh = o.Fresh && (j.w.Partial || !o.Sure); o.Wide {
 		for _, p := range j.members(0) {
 			if p.Cleared == 0 && len(p.Cells) == 1 { // It is new.
 				p.join(o)
 			}
 		}
 	}
-	cells, _ := summed(j.members(o.ID), j.w.At)
+	var cells []cell
+	if members := j.members(o.ID); slices.ContainsFunc(members, func(p *path) bool { return p.Last == j.w.At && !p.isBystander(o) }) {
+		cells, _ = summed(members, j.w.At)
+	}
 	if len(cells) > 0 && j.isDark(o) {
 		cells[0].Calls = cells[0].Bad
 	}
@@ -95,9 +94,14 @@ func (j *judging) follow(o *open) {
 	switch {
 	case len(j.members(o.ID)) == 0:
 		j.end(o, Recovered, last)
-	case o.Idle >= hour || j.w.Ended:
+	case o.Idle >= hour || j.w.of(j.kind).Ended:
 		j.end(o, NotSeenToRecover, cell{At: o.Last + 1, Before: o.After})
 	}
+}
+
+// isBystander reports whether a member has called while an outage had bad calls, and has had none. By themselves its calls say nothing of the victims'.
+func (p *path) isBystander(o *open) bool {
+	return p.Hurt == nil && len(p.Cells) > 0 && p.Cells[0].At <= o.Last && sum(p.Cells).Bad == 0
 }
 
 // notePooled counts the members that have connected again, and that are served by that connection in a window with no new one.
@@ -125,7 +129,7 @@ func (j *judging) notePooled(o *open) (served int64) {
 // unwatched reports whether an outage's members have no calls in this window, and may have made some.
 func (j *judging) unwatched(o *open) bool {
 	last := o.Cells[len(o.Cells)-1].At
-	return last != j.w.At && j.w.hides(last)
+	return last != j.w.At && j.w.of(j.kind).hides(last)
 }
 
 // recovery returns the first of an outage's cells that lies after its end.

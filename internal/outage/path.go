@@ -87,7 +87,7 @@ func (j *judging) countRows() {
 		case len(old) > 0 && old[0].Path == rows[0].Path:
 			j.Paths, old = append(j.Paths, old[0]), old[1:]
 			j.count(&j.Paths[len(j.Paths)-1], rows, &j.Paths[len(j.Paths)-1])
-		case j.w.Finality != Open:
+		case j.w.showsPath(rows):
 			if p := (path{Path: rows[0].Path}); j.count(&p, rows, nil) {
 				j.Paths = append(j.Paths, p)
 			}
@@ -99,6 +99,14 @@ func (j *judging) countRows() {
 		j.Withheld = cmp.Or(j.Withheld, j.w.At)
 	}
 	j.Paths = append(j.Paths, old...)
+}
+
+// isOpen reports whether a row's owners may yet change.
+func (w *Window) isOpen(r *Row) bool { return w.Finality == Open || r.Parked }
+
+// showsPath reports whether a path's rows show that its caller is no ghost.
+func (w *Window) showsPath(rows []Row) bool {
+	return slices.ContainsFunc(rows, func(r Row) bool { return !w.isOpen(&r) })
 }
 
 // roomFor returns how many paths a detector that has so many is likely to need room for.
@@ -125,7 +133,7 @@ func (j *judging) part(rows []Row, i int, known *path) Count {
 		closed = Count{r.Bad, r.Bad}
 	}
 	switch {
-	case j.w.Finality == Open && (j.w.Churning || r.Released):
+	case j.w.isOpen(r) && (j.w.Churning || r.Released && !j.w.NoAddress):
 		return Count{}
 	case r.Released && (known == nil || j.kind == ClosedPort || !j.w.NoAddress && known.Through.silence(rows, j.w) < slight):
 		return Count{} // Every redeploy has some, and they hurt only a caller that no longer gets through.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/base/digraph"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
 const (
@@ -43,26 +43,16 @@ type Ranked struct {
 	Shared Shared
 }
 
-// Pages reports whether somebody should be woken. A fresh outage's cause may take
-// a window longer to show, and one that is recovering may be only slower than its cause.
-func (r *Ranked) Pages() bool {
-	return (r.Until == 0 && !r.Recovering || r.Held) && r.Critical && r.Root && !r.Fresh && !r.Imported
-}
-
 // Rank sets Critical, Root, CausedBy, OrRoot and MayBeRoot. Expected reports whether a victim's bad calls are known to be harmless.
 func Rank(outages []Ranked, expected func(service string, v Victim) bool) {
 	setCritical(outages, expected)
-	all := make([]int, len(outages))
-	for i := range all {
-		all[i] = i
-	}
 	byService := map[string][]int{}
 	for i := range outages {
 		byService[outages[i].Service] = append(byService[outages[i].Service], i)
 	}
 	findSuspects(outages, byService, expected)
 	causes := findCauses(outages, byService, expected)
-	roots := digraph.Sinks(all, causes)
+	roots := findRoots(outages, causes)
 	for i := range outages {
 		var services []string
 		for _, cause := range causes[i] {
@@ -72,6 +62,7 @@ func Rank(outages []Ranked, expected func(service string, v Victim) bool) {
 		slices.Sort(services)
 		outages[i].Root, outages[i].CausedBy = roots[i], slices.Compact(services)
 	}
+	assertPaged(outages, causes)
 }
 
 // shares returns the parts of a service's calls that an outage made go wrong, and that don't count. They are its
@@ -91,7 +82,7 @@ func (r *Ranked) shares(expected func(string, Victim) bool) (bad, exempt float64
 		case !v.Behind:
 			c = v.Count
 		}
-		if r.Excuse != NoExcuse || v.Served || expected(r.Service, v) || r.carriesOnlyExpected(v, expected) {
+		if r.Excuse != NoExcuse || v.Served || r.isHarmless(v, expected) || r.carriesOnlyExpected(v, expected) {
 			left = left.plus(c)
 		} else {
 			counted = counted.plus(c)
@@ -114,11 +105,17 @@ func (c Count) pagingShare(grave bool) float64 {
 	return bad / float64(max(c.Calls, 1))
 }
 
+// isHarmless reports whether a victim's failures are expected, or may be a machine's checks of a new workload, which fail until that
+// listens. No call that a middlebox has taken in is such a check.
+func (r *Ranked) isHarmless(v Victim, expected func(string, Victim) bool) bool {
+	return v.isMachine() || r.Kind == Refused && kubename.IsNode(v.Caller) || expected(r.Service, v)
+}
+
 // carriesOnlyExpected reports whether a victim is a relay with callers behind it, whose failures are all expected.
 func (r *Ranked) carriesOnlyExpected(relay Victim, expected func(string, Victim) bool) (only bool) {
 	for i := 0; relay.Relay && !relay.Behind && i < len(r.Victims); i++ {
 		if v := r.Victims[i]; v.Behind && v.lastVia() == relay.Caller {
-			if v.Ports = relay.Ports; !expected(r.Service, v) {
+			if v.Ports = relay.Ports; !r.isHarmless(v, expected) {
 				return false
 			}
 			only = true
@@ -188,7 +185,7 @@ func findCauses(outages []Ranked, byService map[string][]int, expected func(stri
 			for _, effect := range byService[v.Caller] {
 				if outages[effect].isCutOffFrom(o) {
 					ownFaults[effect] = append(ownFaults[effect], i)
-				} else if lastsFor(v.Until, &outages[effect]) && !v.Served && !expected(o.Service, v) {
+				} else if lastsFor(v.Until, &outages[effect]) && !v.Served && !o.isHarmless(v, expected) {
 					link(i, effect)
 				}
 			}
@@ -231,7 +228,7 @@ func findSuspects(outages []Ranked, byService map[string][]int, expected func(st
 			}
 			for _, n := range byService[v.Caller] {
 				switch caller := &outages[n]; {
-				case max(caller.Since-o.Since, o.Since-caller.Since) > together || expected(o.Service, v):
+				case max(caller.Since-o.Since, o.Since-caller.Since) > together || o.isHarmless(v, expected):
 				case o.Kind == ClosedPort: // It may be dead from its first call.
 					caller.suspect(o.Service)
 				case caller.isCutOffFrom(o): // What still answers may be only an exporter.

@@ -33,7 +33,7 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 		return
 	}
 	if c.Relay = new(relayed); row != nil {
-		c.Relay.Behind = slices.DeleteFunc(slices.Clone(row.Behind), func(e Entry) bool { return j.w.Finality == Open && !j.hasCarried(p, e.Path) })
+		c.Relay.Behind = slices.DeleteFunc(slices.Clone(row.Behind), func(e Entry) bool { return (j.w.Finality == Open || row.ParkedBehind) && !j.hasCarried(p, e.Path) })
 		p.Rerouted = row.Rerouted
 	}
 	unwatched := row != nil && row.Unwatched && p.Carries != nil && j.w.missesSince(p.Carries.Relayed[len(p.Carries.Relayed)-1].At)

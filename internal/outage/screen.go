@@ -149,7 +149,7 @@ func (s *Screen) step(old *Screen, j *judging) bool {
 		for end = first + 1; end < len(all) && j.signal.key(end) == of; end++ {
 			released = released || all[end].Released
 		}
-		if released && j.w.Finality != Open { // Whether those count depends on the path's past.
+		if released && (j.w.Finality != Open || j.w.NoAddress) { // Whether those count depends on the path's past.
 			return false
 		}
 		c := j.own(all[first:end], nil)
@@ -157,7 +157,7 @@ func (s *Screen) step(old *Screen, j *judging) bool {
 			continue
 		}
 		at, key := s.slot(j.kind, of)
-		if isNew := s.known[at].low == 0; isNew && j.w.Finality == Open {
+		if isNew := s.known[at].low == 0; isNew && !j.w.showsPath(all[first:end]) {
 			unknown.add(c)
 			continue
 		} else if isNew && !s.admit(old, at, key, c) {

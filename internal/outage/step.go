@@ -30,6 +30,7 @@ func Step(s State, w *Window) (State, []Outage) {
 		}
 		j := judging{detector: s.Lanes[kind], kind: Kind(kind), w: w, signal: signal, openPorts: s.OpenPorts, presumed: s.Presumed, through: s.Lanes[Refused].Paths, logged: s.Lanes[Errors]}
 		j.run()
+		j.assertNoMilder(&s.Lanes[kind])
 		s.Lanes[kind], ended = j.detector, append(ended, j.ended...)
 	}
 	return s, ended

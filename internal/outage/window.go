@@ -57,6 +57,8 @@ type Row struct {
 	Port uint16
 	// Released means that the calls went to addresses with no owner, which this service held last.
 	Released bool
+	// Parked means that the calls are under their last known owners, though the window has settled without them. So are some of those Behind, if ParkedBehind.
+	Parked, ParkedBehind bool
 	// RejectedAt is the virtual IP or proxy at which the bad calls failed, if they did not get as far as the service.
 	RejectedAt string
 	// Upstream stands for the one in which that proxy found no backend, if its log shows that.
@@ -97,18 +99,28 @@ type Watch struct {
 	Missing []hop.Window
 	// Stopped is the latest window in which some probe may have stopped, or 0.
 	Stopped hop.Window
-	// Blind means that all were, and Ended that all have ended or been retired.
+	// Blind means that all probes were, and Ended that the last source is on record as ended or retired.
 	Blind, Ended bool
+	// Logs means that a log may have been read all the same.
+	Logs bool
+}
+
+// of returns the watch of one kind of calls.
+func (w Watch) of(kind Kind) Watch {
+	if kind == Errors && w.Logs {
+		w.Blind, w.Ended = false, false
+	}
+	return w
 }
 
 // A source's last progress may be missingBefore windows before its last call. A quiet caller's last call may be missingAfter before that.
 const missingBefore, missingAfter = 12, 30
 
 // missesSince reports whether a probe that last reported in a window may be missing.
-func (w *Watch) missesSince(last hop.Window) bool { return len(w.Missing) > 0 || w.Stopped >= last }
+func (w Watch) missesSince(last hop.Window) bool { return w.hides(last) || w.Stopped >= last }
 
 // hides reports whether calls that were last seen in a window may have gone on unseen.
-func (w *Watch) hides(last hop.Window) bool {
+func (w Watch) hides(last hop.Window) bool {
 	return w.Blind || slices.ContainsFunc(w.Missing, func(from hop.Window) bool { return last-missingBefore <= from && from <= last+missingAfter })
 }
 

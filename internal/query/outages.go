@@ -6,7 +6,6 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/base/kubename"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
@@ -70,10 +69,7 @@ func (e *Engine) readIncidents(p plan, done func(*reading, []*incident)) {
 	far := farVictims{}
 	rank := func(r *reading) {
 		r.addFarVictims(far)
-		// A machine's checks of each new workload fail until that listens.
-		outage.Rank(r.outages, func(service string, v outage.Victim) bool {
-			return kubename.IsNode(v.Caller) || r.whyExpected(service, &v) != ""
-		})
+		outage.Rank(r.outages, func(service string, v outage.Victim) bool { return r.whyExpected(service, &v) != "" })
 		outage.Share(r.outages)
 		done(r, incidentsOf(r.outages))
 	}
@@ -215,7 +211,7 @@ func (r *reading) describeOutage(in *incident, limit int) api.Outage {
 // DescribeOutages gives some records of one cluster as its answers would, if it expected no failures.
 func DescribeOutages(records []outage.Ranked) []api.Outage {
 	r := &reading{plan: plan{view: new(control.View), now: hop.Forever, question: shard.Question{Caller: shard.Any}}}
-	outage.Rank(records, func(_ string, v outage.Victim) bool { return kubename.IsNode(v.Caller) })
+	outage.Rank(records, func(string, outage.Victim) bool { return false })
 	outage.Share(records)
 	incidents := incidentsOf(records)
 	slices.SortStableFunc(incidents, compareIncidents)

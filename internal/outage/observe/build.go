@@ -81,11 +81,15 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 	for _, w := range windows {
 		b.paths = append(b.paths[:0], make([]intendedPath, len(w.Paths))...)
 		for _, r := range w.Rows {
-			if p, c := &w.Paths[r.Path], &b.paths[r.Path]; !p.Parked && r.Flows > 0 && !p.Kind.ByIP() {
+			if p, c := &w.Paths[r.Path], &b.paths[r.Path]; r.Flows > 0 && !p.Kind.ByIP() {
 				if c.boxes == nil && c.ends == nil {
 					*c = b.intendedPath(p)
 				}
-				b.add(p, c, r.Caller, outage.Count{Calls: r.Flows, Bad: r.Failed})
+				if n := (outage.Count{Calls: r.Flows, Bad: r.Failed}); p.Parked {
+					b.addParked(p, c, r.Caller, n)
+				} else {
+					b.add(p, c, r.Caller, n)
+				}
 			}
 		}
 	}
@@ -200,6 +204,22 @@ func (b *builder) add(p *collapse.Path, c *intendedPath, caller hop.Party, n out
 	case hop.Unserved:
 		b.Unserved = append(b.Unserved, unserved{Upstream: upstream{Box: b.name(p.Callee), ID: []byte(p.Target)}, Caller: b.name(caller.Service()), Relay: caller.Middlebox(), Errors: n.Calls})
 	case hop.Undirected, hop.Translated, hop.FailedAt, hop.ErredAt:
+	}
+}
+
+// addParked counts calls as an open window would, since passing a source over must tell the judge no less than waiting did. They show no new way to a backend.
+func (b *builder) addParked(p *collapse.Path, c *intendedPath, caller hop.Party, n outage.Count) {
+	rows, had := len(b.rows), b.loose
+	b.add(p, c, caller, n)
+	b.Ways, b.Served = had.Ways, had.Served
+	for i := rows; i < len(b.rows); i++ {
+		b.rows[i].parked = true
+	}
+	for i := len(had.Stops); i < len(b.Stops); i++ {
+		b.Stops[i].Parked = true
+	}
+	for i := len(had.Unserved); i < len(b.Unserved); i++ {
+		b.Unserved[i].Parked = true
 	}
 }
 

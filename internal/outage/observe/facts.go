@@ -2,6 +2,7 @@ package observe
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -23,7 +24,9 @@ type facts struct {
 	names   Names
 	notices []control.Notice
 	watched []control.Span
-	ranges  func() map[hop.ServiceID]bool
+	// abandonedSince is the window from which the probes that are now passed over have been silent, or 0. Their notice covers only closed windows.
+	abandonedSince hop.Window
+	ranges         func() map[hop.ServiceID]bool
 	// namesakes has each name's services of all regions. It and holding are nil until they are needed.
 	namesakes     map[string][]hop.ServiceID
 	namesakesByID hop.PerService[[]hop.ServiceID]
@@ -40,13 +43,22 @@ func (f *facts) holds(s hop.ServiceID, at hop.Time) bool {
 
 func newFacts(view *control.View, table *lease.Table, names lease.Names, from, to hop.Window) *facts {
 	return &facts{
-		view: view, table: table, names: names, watched: view.Watched(from.Start(), to.Start()),
+		view: view, table: table, names: names, watched: view.Watched(from.Start(), to.Start()), abandonedSince: abandonedSince(view),
 		notices: slices.DeleteFunc(view.NoticesIn(from.Start(), to.Start()), func(n control.Notice) bool { return !slices.Contains(blinding, n.Code) }),
 		ranges: sync.OnceValue(func() map[hop.ServiceID]bool {
 			holders, _ := table.RangeHolders(from.Start(), to.Start()) // It lacks only those of an archive that can't be read.
 			return holders
 		}),
 	}
+}
+
+func abandonedSince(view *control.View) hop.Window {
+	for _, n := range view.Notices {
+		if view.Fleet.Abandoned > 0 && n.Code == control.SourcesSilent && n.To >= view.FinalBefore {
+			return n.From.Window()
+		}
+	}
+	return 0
 }
 
 // party returns a service as an input names it.
@@ -104,11 +116,30 @@ func (f *facts) watch(at hop.Window, hasRows bool, finality outage.Finality) (w 
 	if fleet := &f.view.Fleet; finality != outage.Final && fleet.HoldAll < at.End() && f.isBehind() { // No notice says so until the window closes.
 		w.Missing = append(w.Missing, fleet.HoldAll.Window(), min(fleet.HoldLive.Window(), at))
 	}
+	if finality != outage.Final && f.abandonedSince != 0 && at >= f.abandonedSince {
+		w.Missing = append(w.Missing, f.abandonedSince)
+	}
 	slices.Sort(w.Missing)
 	w.Missing = slices.Compact(w.Missing)
 	w.Blind = !hasRows && !slices.ContainsFunc(f.watched, func(s control.Span) bool { return touches(s.From, s.To) })
-	w.Ended = w.Blind && len(w.Missing) == 0
+	w.Logs = !f.allHaveEnded(at)
+	w.Ended = w.Blind && len(w.Missing) == 0 && (f.allHaveEnded(at) || f.probesHaveEnded(at))
 	return w
+}
+
+// allHaveEnded reports whether the cluster has had flow sources, and a window lies after the end of the last. Having none yet, as after a restore, is no end.
+func (f *facts) allHaveEnded(at hop.Window) bool {
+	fleet := &f.view.Fleet
+	return fleet.Sources+fleet.Abandoned == 0 && fleet.Newest > 0 && at > fleet.Newest.Window()
+}
+
+// probesHaveEnded reports whether probes stopped watching before a window, and not just because a backup was taken then.
+func (f *facts) probesHaveEnded(at hop.Window) bool {
+	spans := f.view.WatchedSpans
+	earlier := sort.Search(len(spans), func(i int) bool { return spans[i].To > at.Start() })
+	return earlier > 0 && !slices.ContainsFunc(f.view.Notices, func(n control.Notice) bool {
+		return n.Code == control.Restored && n.From < at.End() && n.To > spans[earlier-1].To
+	})
 }
 
 // isBehind reports whether some flow source has stopped, or trails the clock by more than sound ones do.
@@ -132,6 +163,6 @@ func (f *facts) nextChange(at hop.Window) hop.Window {
 	for _, s := range f.watched {
 		note(s.From, s.To)
 	}
-	note(f.view.Fleet.HoldAll, hop.Forever)
+	note(f.view.Fleet.HoldAll, f.view.Fleet.Newest+1)
 	return next
 }

@@ -64,6 +64,7 @@ type stop struct {
 	Dialled []Name
 	OwnPort bool
 	Count   outage.Count
+	Parked  bool
 }
 
 // An upstream is what a middlebox's log calls some backends. The Box of a sidecar's is (unattributed).
@@ -93,6 +94,7 @@ type unserved struct {
 	Caller   Name
 	Relay    bool
 	Errors   int64
+	Parked   bool
 }
 
 // loose has the part of an input that needs earlier windows, or that later ones need.
@@ -202,16 +204,16 @@ func (old recentBackends) recall(in *Input) map[Name][]call {
 		own, backend := outage.Path{Caller: s.Caller.Service, Region: s.Caller.Region, Via: s.Door.Via}, h.Backends[0]
 		whole := outage.Path{Caller: own.Caller, Region: own.Region, Via: cmp.Or(h.By.Via, own.Via)}
 		if !s.OwnPort {
-			more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: whole, Count: s.Count, RejectedAt: s.At}})
+			more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: whole, Count: s.Count, RejectedAt: s.At, Parked: s.Parked}})
 		}
 		for _, l := range s.Legs { // Their entries have been counted, and lack only their end.
 			entry := outage.Entry{Path: own, Onward: "\n" + backend.Service}
 			entry.Via, _ = splitWay(own.Via, l.Stops)
 			relay := outage.Path{Caller: l.From.Service, Region: l.From.Region, Relay: true, RelayPort: l.Port}
-			more[l.To] = append(more[l.To], call{signal: entries, Row: outage.Row{Path: relay}, entry: entry})
+			more[l.To] = append(more[l.To], call{signal: entries, Row: outage.Row{Path: relay, Parked: s.Parked}, entry: entry})
 		}
 		if good := s.Count.Calls - s.Count.Bad; good > 0 && s.Entered && len(s.Dialled) == 0 {
-			relay := outage.Row{Path: outage.Path{Caller: s.Box.Service, Region: s.Box.Region, Relay: true}, Unwatched: !s.BoxSends, Rerouted: h.Rerouted}
+			relay := outage.Row{Path: outage.Path{Caller: s.Box.Service, Region: s.Box.Region, Relay: true}, Unwatched: !s.BoxSends, Rerouted: h.Rerouted, Parked: s.Parked}
 			next, entry := cmp.Or(h.By.Leg.To, backend), outage.Entry{Path: own, Calls: good}
 			if relay.RelayPort = h.By.Leg.Port; next != backend {
 				_, entry.Onward = splitWay(whole.Via+"\n"+backend.Service, h.By.Leg.Stops)
@@ -225,7 +227,7 @@ func (old recentBackends) recall(in *Input) map[Name][]call {
 			continue
 		}
 		box, errors := u.Upstream.Box, outage.Count{Calls: u.Errors, Bad: u.Errors}
-		own := outage.Row{Path: outage.Path{Caller: u.Caller.Service, Region: u.Caller.Region, Relay: u.Relay}, Count: outage.Count{Bad: -u.Errors}, Declined: true}
+		own := outage.Row{Path: outage.Path{Caller: u.Caller.Service, Region: u.Caller.Region, Relay: u.Relay}, Count: outage.Count{Bad: -u.Errors}, Declined: true, Parked: u.Parked}
 		if isBox := box.Service != unattributed; isBox {
 			more[box] = append(more[box], call{signal: requests, Row: own})
 			if own.RejectedAt = box.Service; !u.Relay {

@@ -52,7 +52,7 @@ func (in *Input) call(c *call, service *party, r *row) {
 	} else if c.Path, c.Count, c.Port, c.Released = in.path(r.caller, r.via), r.Count, r.port, r.released; r.behind > 0 {
 		c.RejectedAt = in.parties[r.behind-1].Service
 	}
-	c.Relay, c.RelayPort, c.Declined = r.relay, r.relayPort, r.signal == requests && service.Logs
+	c.Relay, c.RelayPort, c.Parked, c.Declined = r.relay, r.relayPort, r.parked, r.signal == requests && service.Logs
 }
 
 // splitWay returns a way's first n stops, and those after the next as an entry's Onward.
@@ -99,7 +99,7 @@ func (l *layout) screened(s *share) *outage.Window {
 		}
 		signal.Rows = append(signal.Rows, outage.Row{})
 		own := &signal.Rows[len(signal.Rows)-1]
-		own.Count, own.Port, own.Released, own.Relay, own.RelayPort = r.Count, r.port, r.released, r.relay, r.relayPort
+		own.Count, own.Port, own.Released, own.Parked, own.Relay, own.RelayPort = r.Count, r.port, r.released, r.parked, r.relay, r.relayPort
 		signal.Keys = append(signal.Keys, own.Key(s.in.partyKeys[r.caller], s.in.viaKeys[r.via]))
 	}
 	return w
@@ -143,7 +143,7 @@ func (l *layout) add(c *call) {
 			w.Flows.Rows = append(w.Flows.Rows, c.Row)
 		}
 		relay := &w.Flows.Rows[len(w.Flows.Rows)-1]
-		relay.Unwatched = relay.Unwatched || c.Unwatched && relay.Calls == 0
+		relay.Unwatched, relay.ParkedBehind = relay.Unwatched || c.Unwatched && relay.Calls == 0, relay.ParkedBehind || c.Parked
 		if n := len(relay.Behind); n > 0 && relay.Behind[n-1].Path == c.entry.Path {
 			relay.Behind[n-1].Calls += c.entry.Calls
 			relay.Behind[n-1].Onward += c.entry.Onward

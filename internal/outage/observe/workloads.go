@@ -20,7 +20,7 @@ type hit struct {
 // addHits keeps a window's rows by IP as they are. Their labels are looked up only if the service has an outage.
 func (b *builder) addHits(w shard.WindowRows) {
 	for _, r := range w.Rows {
-		if p := &w.Paths[r.Path]; p.Kind.ByIP() && !p.Parked && r.Flows > 0 {
+		if p := &w.Paths[r.Path]; p.Kind.ByIP() && r.Flows > 0 {
 			b.hits = append(b.hits, hit{index(p.Callee), hitOf(p, r)})
 		}
 	}

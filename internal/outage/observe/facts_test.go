@@ -1,0 +1,41 @@
+package observe
+
+import (
+	"testing"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/outage"
+)
+
+func TestSourcesHaveEndedOnlyIfThatIsOnRecord(t *testing.T) {
+	end := (first + 10).Start()
+	probed := []control.Span{{From: first.Start(), To: end}}
+	restored := control.Notices{{Code: control.Restored, From: end, To: (first + 12).Start()}}
+	for name, c := range map[string]struct {
+		view        control.View
+		ended, logs bool
+	}{
+		"the last probe has ended":        {control.View{WatchedSpans: probed, Fleet: control.Report{Newest: end - 1}}, true, false},
+		"a log is read all the same":      {control.View{WatchedSpans: probed, Fleet: control.Report{Newest: end - 1, Sources: 1}}, true, true},
+		"only a log was ever read":        {control.View{Fleet: control.Report{Newest: end - 1, Sources: 1}}, false, true},
+		"its reader has ended":            {control.View{Fleet: control.Report{Newest: end - 1}}, true, false},
+		"no probe has come since restore": {control.View{WatchedSpans: probed, Notices: restored}, false, true},
+		"one has come later":              {control.View{WatchedSpans: probed, Notices: restored, Fleet: control.Report{Newest: (first + 30).Start(), Sources: 1}}, false, true},
+	} {
+		f := newFleet(t, 2, 1)
+		c.view.WatchingFrom, c.view.Fleet.HoldAll = hop.Forever, hop.Forever
+		if w := newFacts(&c.view, f.table, f.table.Names(), first+20, first+21).watch(first+20, false, outage.Open); w.Ended != c.ended || w.Logs != c.logs {
+			t.Errorf("%s: the watch is %+v", name, w)
+		}
+	}
+}
+
+func TestAProbeThatIsPassedOverIsMissingFromOpenWindows(t *testing.T) {
+	f := newFleet(t, 3, 1)
+	f.view.Fleet = control.Report{Abandoned: 1, HoldAll: hop.Forever}
+	f.view.Notices = control.Notices{{Code: control.SourcesSilent, From: first.Start(), To: (first + 40).Start()}}
+	if got := f.input(t, first+40, outage.Open).watch.Missing; len(got) != 1 || got[0] != first {
+		t.Errorf("sources are missing from %v", got)
+	}
+}

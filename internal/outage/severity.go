@@ -1,0 +1,151 @@
+package outage
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/internal/base/kubename"
+)
+
+// An outage's severity is the share of the service's calls that its members' bad ones have, in its latest stretch.
+// Invariant: once it could have paged, that falls only by its members' good calls. They may back off, give up or go
+// unseen, and others may call more, and none of that says that they would now be served.
+
+// The stretch has calmFor windows and stretchCalls calls, as far as the outage and maxCells allow.
+// It has no more than shortStretch windows if those have fewestCalls.
+const stretchCalls, shortStretch, fewestCalls = 2000, 30, 100
+
+// isMachine reports whether a path is a machine's own, which checks that workloads are alive. Behind a middlebox, a machine stands for the clients whose calls it has forwarded.
+func (p Path) isMachine() bool { return p.Via == "" && kubename.IsNode(p.Caller) }
+
+// advanceStretch adds this window to an outage's.
+func (j *judging) advanceStretch(o *open) {
+	if o.Stretch[len(o.Stretch)-1].At != j.w.At {
+		o.Stretch = with(o.Stretch, cell{At: j.w.At, Before: j.before, Count: Count{Calls: j.goodChecks()}})
+	}
+	for len(o.Stretch) > calmFor {
+		calls := j.Total.minus(o.Stretch[1].Before).Calls
+		if len(o.Stretch) <= maxCells && calls < stretchCalls && (len(o.Stretch) <= shortStretch || calls < fewestCalls) {
+			break
+		}
+		o.Stretch = o.Stretch[1:]
+	}
+}
+
+// goodChecks counts machines' good calls of this window.
+func (j *judging) goodChecks() (good int64) {
+	for i := range j.Paths {
+		if c, ok := j.Paths[i].now(j.w.At); ok && j.Paths[i].isMachine() {
+			good += c.Calls - c.Bad
+		}
+	}
+	return good
+}
+
+// A tally has the calls of some of a stretch: all of the service's, and each member's. It leaves out machines' good ones.
+type tally struct {
+	calls   int64
+	members []Count
+}
+
+// tally counts the windows from one of an outage's stretch on.
+func (j *judging) tally(stretch []cell, members []*path) tally {
+	t := tally{j.Total.minus(stretch[0].Before).Calls - sum(stretch).Calls, make([]Count, len(members))}
+	for i, p := range members {
+		for _, c := range from(p.Cells, stretch[0].At) {
+			if t.calls += c.Calls - c.seen().Calls; p.isMachine() {
+				c.Calls = c.Bad
+			}
+			t.members[i] = t.members[i].plus(c.Count)
+		}
+	}
+	return t
+}
+
+func (t tally) ofMembers() (c Count) {
+	for _, own := range t.members {
+		c = c.plus(own)
+	}
+	return c
+}
+
+// sinceOnset returns the tally of an outage's stretch without the good calls from before it began, or became far worse. Nothing
+// dates those within a window, so of the windows until then it takes the part that would have their bad calls at the later rate.
+func (j *judging) sinceOnset(o *open, members []*path) tally {
+	all, stretch := j.tally(o.Stretch, members), from(o.Stretch, o.Since+1)
+	cells, _ := summed(members, o.Stretch[0].At)
+	if first, evidence := onset(cells, max(sum(cells).share(), o.Usual)); evidence >= conclusive {
+		stretch = from(stretch, cells[first].At)
+	}
+	if len(stretch) == 0 || len(stretch) == len(o.Stretch) {
+		return all
+	}
+	later := j.tally(stretch, members)
+	rate, earlier := later.ofMembers().share(), all.ofMembers().minus(later.ofMembers()).share()
+	if earlier >= rate {
+		return all
+	}
+	part := func(all, later int64) int64 { return later + int64(float64(all-later)*earlier/rate) }
+	for i, c := range all.members {
+		all.members[i].Calls = max(c.Bad, part(c.Calls, later.members[i].Calls))
+	}
+	all.calls = max(all.ofMembers().Calls, part(all.calls, later.calls))
+	return all
+}
+
+// measure takes an outage's latest stretch for its severity, unless that is milder than its members' good calls make the last.
+func (j *judging) measure(o *open, members []*path) {
+	latest := j.sinceOnset(o, members)
+	for i, p := range members {
+		own := latest.members[i]
+		if c, _ := p.now(j.w.At); p.Recent.Calls == 0 { // It has joined since the last.
+			part := float64(o.Recent) / float64(max(latest.calls, 1))
+			p.Recent = Count{int64(part * float64(own.Calls)), int64(part * float64(own.Bad))}
+		} else if c.Bad < c.Calls {
+			p.Recent = p.Recent.easedBy(own)
+		}
+	}
+	couldHavePaged := o.Grave || j.w.At > o.Found+1
+	if couldHavePaged && (Count{latest.calls, latest.ofMembers().Bad}).pagingShare(o.Grave) < (Count{o.Recent, recentBad(members)}).pagingShare(o.Grave) {
+		return
+	}
+	o.Recent = latest.calls
+	for i, p := range members {
+		p.Recent = latest.members[i]
+	}
+}
+
+// easedBy returns as many calls, with the share of some later ones as far as those are enough to replace them.
+func (c Count) easedBy(later Count) Count {
+	replaced := float64(min(later.Calls, c.Calls))
+	c.Bad += int64(math.Round(replaced * (later.share() - c.share())))
+	return c
+}
+
+func recentBad(members []*path) (bad int64) {
+	for _, p := range members {
+		bad += p.Recent.Bad
+	}
+	return bad
+}
+
+// assertNoMilder checks the invariant, in tests: a window in which no member of a grave outage is served leaves it grave, or gives it up.
+func (j *judging) assertNoMilder(before *detector) {
+	for i := 0; testing.Testing() && i < len(before.Open); i++ {
+		o := &before.Open[i]
+		servesMember := func(r Row) bool {
+			p := find(before.Paths, r.Path)
+			return r.Bad < r.Calls && (o.Wide || p != nil && p.Outage == o.ID)
+		}
+		logMayServe := j.kind != Errors && len(j.w.Errors.Rows) > 0
+		if !o.Grave || o.Recovering || o.Kind == ClosedPort || logMayServe || slices.ContainsFunc(j.signal.Rows, servesMember) {
+			continue
+		}
+		goesOn := slices.ContainsFunc(j.Open, func(now open) bool { return now.ID == o.ID && now.Grave })
+		if !goesOn && !slices.ContainsFunc(j.ended, func(e Outage) bool { return e.Ending != Recovered }) {
+			panic(fmt.Sprintf("BUG: in window %d, the outage since %d became milder with no good call", j.w.At, o.Since))
+		}
+	}
+}

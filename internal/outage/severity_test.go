@@ -1,0 +1,122 @@
+package outage_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/outage"
+)
+
+func (s *scene) open(n int, w outage.Window) *scene {
+	for range n {
+		s.now++
+		w.At = s.now
+		s.state, _ = outage.Step(s.state, &w)
+	}
+	return s
+}
+
+func signal(rows ...outage.Row) outage.Signal { return outage.Signal{Rows: rows} }
+
+func TestAServiceThatDiesLateInAWindowPagesThoughItsCallerBacksOff(t *testing.T) {
+	scraper := row("scraper", 10, 0)
+	s := new(scene).flows(30, scraper, row("web", 2000, 0)).flows(1, scraper, row("web", 1630, 30)).flows(1, scraper, row("web", 2, 2))
+	for range 300 {
+		if len(paging(s.ranked("db"))) != 1 {
+			t.Fatalf("in window %d it has %+v", s.now, s.ranked("db"))
+		}
+		s.flows(1, scraper)
+	}
+}
+
+func TestAnOutageBecomesMildByItsVictimsGoodCalls(t *testing.T) {
+	s := new(scene).flows(30, row("web", 1000, 0)).flows(10, row("web", 1000, 1000)).flows(4, row("web", 1000, 20))
+	if all := s.ranked("db"); len(all) != 1 || all[0].Recovering || len(paging(all)) > 0 {
+		t.Errorf("it has %+v", all)
+	}
+}
+
+func TestMachinesGoodChecksDoNotMakeAnOutageMild(t *testing.T) {
+	checks := row("node:n1", 80, 0)
+	if s := new(scene).flows(30, checks, row("web", 2, 0)).flows(30, checks, row("web", 2, 2)); len(paging(s.ranked("db"))) != 1 {
+		t.Errorf("it has %+v", s.ranked("db"))
+	}
+}
+
+func TestAMachinesFailuresPageOnlyIfAMiddleboxHasTakenItsCallsIn(t *testing.T) {
+	direct, relayed := row("node:n1", 100, 100), row("node:n1", 100, 100)
+	relayed.Via = "ingress"
+	for name, c := range map[string]struct {
+		w     outage.Window
+		pages int
+	}{
+		"its own errors":            {outage.Window{Errors: signal(direct)}, 0},
+		"the ingress refuses it":    {outage.Window{Refusals: signal(relayed)}, 0},
+		"errors behind the ingress": {outage.Window{Errors: signal(relayed)}, 1},
+	} {
+		if all := new(scene).repeat(5, c.w).ranked("db"); len(all) != 1 || len(paging(all)) != c.pages {
+			t.Errorf("%s: it has %+v", name, all)
+		}
+	}
+}
+
+func TestOnlyACauseThatPagesTakesAPage(t *testing.T) {
+	well := func(caller string) *scene { return new(scene).flows(10, row(caller, 300, 0)) }
+	fails := func(caller string, bad int64) outage.Window {
+		return outage.Window{Flows: signal(row(caller, 300, bad))}
+	}
+	for name, c := range map[string]struct {
+		db    *scene
+		pages string
+	}{
+		"it may be a redeploy":                   {well("api").open(5, fails("api", 30)), "api"},
+		"it has served api, which calls no more": {well("api").repeat(2, fails("api", 300)).repeat(1, fails("api", 0)).open(2, outage.Window{}), "api"},
+		"it shows later":                         {well("api").open(4, fails("api", 0)).open(1, fails("api", 300)), "db"},
+	} {
+		if got := paging(slices.Concat(well("web").open(5, fails("web", 300)).ranked("api"), c.db.ranked("db"))); !slices.Equal(got, []string{c.pages}) {
+			t.Errorf("%s: %v page", name, got)
+		}
+	}
+}
+
+func TestParkedCallsCountAsThoseOfAnOpenWindow(t *testing.T) {
+	parked := func(caller string, bad int64) outage.Row {
+		r := row(caller, 100, bad)
+		r.Parked = true
+		return r
+	}
+	for name, c := range map[string]struct {
+		row            outage.Row
+		outages, pages int
+	}{"a ghost": {parked("ghost", 100), 0, 0}, "a redeploy": {parked("web", 15), 1, 0}, "a dead service": {parked("web", 100), 1, 1}} {
+		s := new(scene).flows(30, row("web", 100, 0)).open(5, outage.Window{Finality: outage.Settled, Flows: signal(c.row)})
+		if all := s.open(5, outage.Window{Finality: outage.Settled}).ranked("db"); len(all) != c.outages || len(paging(all)) != c.pages {
+			t.Errorf("%s: it has %+v", name, all)
+		}
+	}
+}
+
+func TestAServiceThatHasLostItsAddressesPagesBeforeThatSettles(t *testing.T) {
+	released := row("web", 100, 100)
+	released.Released = true
+	for noAddress, pages := range map[bool]int{true: 1, false: 0} {
+		s := new(scene).flows(10, row("web", 100, 0)).open(3, outage.Window{Flows: signal(released), NoAddress: noAddress})
+		if all := s.ranked("db"); len(paging(all)) != pages {
+			t.Errorf("with no address %v, it has %+v", noAddress, all)
+		}
+	}
+}
+
+func TestOnlyAProbeThatWentMissingWithARelayExcusesIt(t *testing.T) {
+	relay := row("proxy", 100, 0)
+	relay.Relay, relay.Behind = true, []outage.Entry{{Path: outage.Path{Caller: "web", Via: "proxy"}, Calls: 100}}
+	stopped := relay
+	stopped.Count, stopped.Unwatched = outage.Count{}, true
+	for since, excuse := range map[hop.Window]outage.Excuse{1: outage.NoExcuse, 200: outage.ProbeStopped} {
+		s := new(scene).flows(200, relay).repeat(8, outage.Window{Flows: signal(stopped), Watch: outage.Watch{Missing: []hop.Window{since}}})
+		if all := s.ranked("db"); len(all) != 1 || all[0].Excuse != excuse {
+			t.Errorf("with a probe missing since %d, it has %+v", since, all)
+		}
+	}
+}
