@@ -183,7 +183,8 @@ func (c *checker) checkEnded(a answer, o *outage) {
 	}
 	near := func(a, b time.Time) bool { return a.Sub(b).Abs() <= datedWithin }
 	var first, last time.Time
-	var theirs toll
+	// A fault's victims may be joined by others whose failures are chance, so those that it harmed are also weighed alone.
+	var theirs, harmed toll
 	for _, v := range o.Victims {
 		w := v.way(o.Service)
 		if v.Failed == nil {
@@ -196,6 +197,9 @@ func (c *checker) checkEnded(a answer, o *outage) {
 			continue
 		}
 		first, last = earlier(cmp.Or(first, from), from), later(last, to)
+		if v.Failed != nil && v.way(o.Service) == w {
+			harmed = harmed.plus(c.tollOf(w, o.Since, o.Until))
+		}
 		if from, to = c.harmedSpan(w, v.Since, v.Until); c.tollOf(w, v.Since, v.Until).harmed < enoughHarmed {
 			continue
 		}
@@ -209,7 +213,7 @@ func (c *checker) checkEnded(a answer, o *outage) {
 		if !near(o.Since, first) || !near(o.Until, last) {
 			c.breach("outage-times", a.entry, "%s, did harm from %s to %s", o.title(), stamp(first), stamp(last))
 		}
-	case !theirs.isBeyondChance(1e-6) && !c.tollOf(all, o.Since, o.Until).isBeyondChance(1e-6):
+	case !theirs.isBeyondChance(1e-6) && !harmed.isBeyondChance(1e-6) && !c.tollOf(all, o.Since, o.Until).isBeyondChance(1e-6):
 		c.breach("outage-true", a.entry, "%s, had no fault, and its victims' %+v may be chance", o.title(), theirs)
 	}
 }
