@@ -55,7 +55,7 @@ func (j *judging) follow(o *open) {
 		}
 	}
 	var cells []cell
-	if members := j.members(o.ID); slices.ContainsFunc(members, func(p *path) bool { return p.Last == j.w.At && !p.isBystander(o) }) {
+	if members, shown := j.members(o.ID), o.lastShown(); slices.ContainsFunc(members, func(p *path) bool { return p.Last == j.w.At && !p.isBystander(o, shown) }) {
 		cells, _ = summed(members, j.w.At)
 	}
 	if len(cells) > 0 && j.isDark(o) {
@@ -99,9 +99,24 @@ func (j *judging) follow(o *open) {
 	}
 }
 
-// isBystander reports whether a member has called while an outage had bad calls, and has had none. By themselves its calls say nothing of the victims'.
-func (p *path) isBystander(o *open) bool {
-	return p.Hurt == nil && len(p.Cells) > 0 && p.Cells[0].At <= o.Last && sum(p.Cells).Bad == 0
+// lastShown returns the latest of an outage's cells that shows it by itself, if any does.
+func (o *open) lastShown() cell {
+	for _, c := range slices.Backward(o.Cells) {
+		if excess(c.Count, o.Usual) >= strong {
+			return c
+		}
+	}
+	return cell{}
+}
+
+// isBystander reports whether a member was served while others failed: all along, or from the last cell that showed the outage on.
+// By themselves its calls then say nothing of theirs.
+func (p *path) isBystander(o *open, shown cell) bool {
+	if p.Hurt == nil && len(p.Cells) > 0 && p.Cells[0].At <= o.Last && sum(p.Cells).Bad == 0 {
+		return true
+	}
+	own, usual := from(p.Cells, shown.At), p.usual()
+	return len(own) > 0 && own[0].At == shown.At && isUsual(sum(own), usual) && favours(own[0].Count, usual, level(shown.Count, usual)) >= strong
 }
 
 // notePooled counts the members that have connected again, and that are served by that connection in a window with no new one.

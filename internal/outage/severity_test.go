@@ -30,6 +30,14 @@ func TestAServiceThatDiesLateInAWindowPagesThoughItsCallerBacksOff(t *testing.T)
 	}
 }
 
+func TestAVictimThatIsServedSaysNothingOfOneThatWentOnFailing(t *testing.T) {
+	s := new(scene).flows(30, row("cart", 100, 0), row("web", 100, 0)).flows(10, row("cart", 100, 100), row("web", 100, 100))
+	s.flows(1, row("cart", 100, 100), row("web", 100, 0)).flows(20, row("web", 100, 0))
+	if len(s.ended) > 0 || len(paging(s.ranked("db"))) != 1 {
+		t.Errorf("%+v has ended, and %+v goes on", s.ended, s.ranked("db"))
+	}
+}
+
 func TestAnOutageBecomesMildByItsVictimsGoodCalls(t *testing.T) {
 	s := new(scene).flows(30, row("web", 1000, 0)).flows(10, row("web", 1000, 1000)).flows(4, row("web", 1000, 20))
 	if all := s.ranked("db"); len(all) != 1 || all[0].Recovering || len(paging(all)) > 0 {

@@ -1,0 +1,69 @@
+# No page is lost
+
+## The problem
+
+Testers found eleven ways for a dead service to page nobody, or for its page to resolve. Each took plain use or one ordinary fault.
+The generated stories had missed them all: nearly each has one fault, and they go straight to `outage.Step`. Three invariants replace the guesses behind them.
+
+## 1. A cause must page too
+
+*If any outage is due a page, it pages or a cause of it does.* From such an outage, `findRoots` follows only the causes that may page. A finite graph has a sink.
+
+A cause that is only a window younger than its victim would then give two pages, the victim's first. So it stops being fresh once it explains one that is not, unless a
+redeploy could have given it. Doing that for every fresh cause would wake a redeploying service's team for its caller's own death.
+A cause that is held after its recovery still explains, since its victims may be a window slower. Good calls that have settled no longer hold it.
+
+**Cost.** A dead service whose cause fails only in part pages by itself until the leases come.
+
+## 2. A page follows its victims
+
+*Once an outage could have paged, its severity falls only by its members' good calls.* Each victim keeps the weight that it had, and its good calls lower its own rate. A newer stretch
+is taken whenever it is no milder. So severity no longer asks which sources are missing, or whether a port is dark.
+
+- The good calls from before the onset are left out, by taking the part of the first window that would have its failures at the later rate. Leaving out all its good calls would double a mild outage's share. Leaving out the window would lose a breaker's only burst.
+- A caller that was served while others failed can't end the outage by itself. A scraper did, behind a virtual IP, where failures have no port.
+- Machines' good checks are no part of the share. A machine's failures are exempt only until a middlebox has taken its call in.
+
+Two other rules were thought through and not built. Measuring only in windows with victims' calls leaves the breaker beside a busy caller. Capping the dilution of all victims
+together hands a silent victim's weight to a small one, which then pages after the large one has recovered.
+
+**Cost.** A burst from a job that then ends pages for the idle hour, where other calls diluted it in 5 minutes. A small caller that always fails pages from the first lull in which it is 5% of the calls,
+until it is served or expected. The recent counts of a victim at a virtual IP or a released address may be those of an earlier stretch.
+
+## 3. Losing sight is no evidence
+
+- **Parked rows** count as an open window's do: for known paths, with no new path or way, and with the wait for a partial outage. Calling the whole service's window open would have held back its callers outside the scope.
+- **Calls to released addresses** count in open windows while the service has no address. They did before the release came.
+- **An end must be on record.** Having no source, as after a restore, is none. Errors are in sight while any source is at work.
+- **A stopped relay** is excused only by a probe that went missing with it, and not by any notice, or by a restore.
+
+**Cost.** A service whose only address is released before its next lease comes may page until that does. After a restore, a proxy whose own probe had ended in windows that were not yet judged may page.
+
+Final outages still equal a recomputation's. Parked rows are only in windows that are judged again, and the other rules are the same in both. No stored field is new:
+the cells of an outage's stretch now use their count, which 0.6.0 leaves at zero and ignores.
+
+## Measured
+
+`go test ./internal/outage/observe -run SeveralFaults -v -first-world 30000 -worlds 2000` plays random graphs with two or three faults through `observe.Read`. They have breakers, scrapers,
+parking, probes that die or lag, restores, and fleets with only logs. They have no middlebox, region or redeploy. The author of the rules wrote them.
+
+| Stories in which | Before | After |
+|---|---|---|
+| A dead service had no page after 40 s, nor had a cause | 646 of 1,439 | 1 |
+| A page went while no victim was better off | 380 of 1,631 | 2 of 1,951 |
+| Its outage lost its start | 326 of 1,631 | 0 of 1,951 |
+| A page stayed a minute after its repair had settled | 71 of 2,000 | 0 |
+| A service with no fault of its own paged | 122 of 2,000 | 122 |
+
+Those seeds were new. One page came 10 s late, and one lapsed for 20 s as a lagging probe's good calls came, both with callers that had backed off. The third moved to a caller that seemed cut off.
+A service that failed in part before its callers backed off is due its page only once that has settled.
+
+Earlier runs found a scraper that ended an outage, a recovered victim that did, and a second fault that the first one's windows diluted. All are in the rules above.
+Two of 1,401 other stories had no page at all, since every caller stopped within five tries. The 540 stories of `internal/outage` give what they gave before, with no needless page.
+
+## What is left
+
+A victim's weight comes from the outage's own calls. One that backs off before it has paged is weighed by its few tries (backed-off). Its rate from before would mend that, and would page for
+every caller that has moved away and left a failing check behind. Victims that failed together are taken to recover together, even if the probe of one is missing.
+
+Windows are still not final while flows are parked, so no stopped relay is found then. An import is still told from a live outage by its times.
