@@ -35,9 +35,9 @@ until it is served or expected. The recent counts of a victim at a virtual IP or
 - **Parked rows** count as an open window's do: for known paths, with no new path or way, and with the wait for a partial outage. Calling the whole service's window open would have held back its callers outside the scope.
 - **Calls to released addresses** count in open windows while the service has no address. They did before the release came.
 - **An end must be on record.** Having no source, as after a restore, is none. Errors are in sight while any source is at work.
-- **A stopped relay** is excused only by a probe that went missing with it, and not by any notice, or by a restore.
+- **A stopped relay** is excused only by a probe that went missing with it, and not by any notice.
 
-**Cost.** A service whose only address is released before its next lease comes may page until that does. After a restore, a proxy whose own probe had ended in windows that were not yet judged may page.
+**Cost.** A service whose only address is released before its next lease comes may page until that does.
 
 Final outages still equal a recomputation's. Parked rows are only in windows that are judged again, and the other rules are the same in both. No stored field is new:
 the cells of an outage's stretch now use their count, which 0.6.0 leaves at zero and ignores.
@@ -66,4 +66,5 @@ Two of 1,401 other stories had no page at all, since every caller stopped within
 A victim's weight comes from the outage's own calls. One that backs off before it has paged is weighed by its few tries (backed-off). Its rate from before would mend that, and would page for
 every caller that has moved away and left a failing check behind. Victims that failed together are taken to recover together, even if the probe of one is missing.
 
+A restore still excuses a relay that stopped in windows which its backup had not judged (stewards-2). Deleting that guess mends it, and brings [rolls-4](bugs/rolls-4.md) back, so the backup must first say when probes ended.
 Windows are still not final while flows are parked, so no stopped relay is found then. An import is still told from a live outage by its times.
