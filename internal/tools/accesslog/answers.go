@@ -23,6 +23,8 @@ type Answers struct {
 	last map[uint64]int64
 	// Grown is set when an answerer is added.
 	Grown bool
+	// Deferred gives the silence [deferred] to a backend that has not answered, for [LastAnswers.Settle] to look for in other logs.
+	Deferred bool
 }
 
 func (a *Answers) note(answerer uint64, second int64) {
@@ -79,7 +81,7 @@ func (a *Answers) silence(r *wire.Request, unanswered bool) uint32 {
 	if r.Backend == (wire.Addr{}) {
 		return 0
 	}
-	began, ended := (r.Time-r.Duration-r.Precision)/int64(time.Second), r.Time/int64(time.Second)
+	began, ended := startOf(r), r.Time/int64(time.Second)
 	if r.Status != noReply && !isGateways(int64(r.Status)) && !unanswered {
 		for _, upstream := range [...]uint32{r.Upstream, anyUpstream} {
 			answerer := answererOf(upstream, r.Backend)
@@ -88,7 +90,40 @@ func (a *Answers) silence(r *wire.Request, unanswered bool) uint32 {
 			}
 		}
 	} else if last, has := a.last[answererOf(r.Upstream, r.Backend)]; has && last <= began {
-		return uint32(min(began-last+1, math.MaxUint32))
+		return silentSeconds(last, began)
+	} else if a.Deferred {
+		return deferred
 	}
 	return 0
+}
+
+func startOf(r *wire.Request) (second int64) {
+	return (r.Time - r.Duration - r.Precision) / int64(time.Second)
+}
+
+func silentSeconds(answered, began int64) uint32 { return uint32(min(began-answered+1, deferred-1)) }
+
+const deferred = math.MaxUint32
+
+// LastAnswers has each answerer's last second in each of some logs that were read apart, in order.
+type LastAnswers map[uint64][]int64
+
+// Add adds those of a log that has been read.
+func (l LastAnswers) Add(a *Answers) {
+	for answerer, second := range a.last {
+		i, _ := slices.BinarySearch(l[answerer], second)
+		l[answerer] = slices.Insert(l[answerer], i, second)
+	}
+}
+
+// Settle replaces a request's silence if that was deferred.
+func (l LastAnswers) Settle(r *wire.Request) {
+	if r.SilentSeconds != deferred {
+		return
+	}
+	seconds, began := l[answererOf(r.Upstream, r.Backend)], startOf(r)
+	r.SilentSeconds = 0
+	if later, _ := slices.BinarySearch(seconds, began+1); later > 0 {
+		r.SilentSeconds = silentSeconds(seconds[later-1], began)
+	}
 }

@@ -37,7 +37,11 @@ func (s *Set) Requests(dst []wire.Request, b *Batch) ([]wire.Request, error) {
 		return nil, err
 	}
 	batch, err := wire.Parse(data)
-	return batch.AppendRequests(dst), err
+	all := batch.AppendRequests(dst)
+	for i := len(dst); i < len(all) && s.answers != nil; i++ {
+		s.answers.Settle(&all[i])
+	}
+	return all, err
 }
 
 // A Log tells how the lines of an access log were read.
@@ -53,7 +57,7 @@ func (c *collector) readLog(r io.Reader, opts *Options) error {
 	if err != nil {
 		return err
 	}
-	parser := accesslog.Parser{Format: opts.LogFormat, Middlebox: opts.Middlebox, Check: opts.checkEnded}
+	parser := accesslog.Parser{Format: opts.LogFormat, Middlebox: opts.Middlebox, Check: opts.checkEnded, Answers: &accesslog.Answers{Deferred: true}}
 	lines, scope, log := bufio.NewReaderSize(text, accesslog.MaxLine), opts.scope(), &c.file.Log
 	var held []wire.Request // An error may come after its request.
 	release := func(keep int) {
@@ -97,10 +101,20 @@ func (c *collector) readLog(r io.Reader, opts *Options) error {
 		}
 	}
 	release(0)
+	c.set.addAnswers(parser.Answers)
 	if log.Tally = parser.Tally; log.Requests > 0 {
 		c.file.Missed.Lost = uint64(log.Unreadable())
 	}
 	return nil
+}
+
+func (s *Set) addAnswers(a *accesslog.Answers) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.answers == nil {
+		s.answers = accesslog.LastAnswers{}
+	}
+	s.answers.Add(a)
 }
 
 func (o *Options) checkEnded(r wire.Request) error {

@@ -67,6 +67,35 @@ func TestAPartOfAnAccessLogIsTheLogOfItsLines(t *testing.T) {
 	}
 }
 
+func TestARotatedLogHasTheSilencesOfOneFile(t *testing.T) {
+	var lines []string
+	for n := range 60 {
+		status := map[bool]int{true: 200, false: 502}[n%25 == 3]
+		lines = append(lines, fmt.Sprintf("leasemap=\"%d.000 0 10.0.0.7 10.0.0.2 80 %d db 10.0.0.9:80\"\n", 1714532400+n, status))
+	}
+	dir := t.TempDir()
+	var paths []string
+	for part := range slices.Chunk(lines, 10) {
+		paths = slices.Insert(paths, 0, filepath.Join(dir, fmt.Sprint(len(paths))))
+		if err := os.WriteFile(paths[0], []byte(strings.Join(part, "")), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	set, err := Load(t.Context(), paths, nil, Options{Logs: paths, LogFormat: "nginx"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer set.Close()
+	var got []wire.Request
+	for _, f := range slices.Backward(set.Files) {
+		got = append(got, requestsOf(t, set, f)...)
+	}
+	whole := mustLoad(t, strings.Join(lines, ""), Options{Logs: []string{"standard input"}, LogFormat: "nginx"})
+	if want := requestsOf(t, whole, whole.Files[0]); !slices.Equal(got, want) || got[0].SilentSeconds != 0 || got[20].SilentSeconds != 20-3+1 {
+		t.Errorf("got %v\nwant %v", got, want)
+	}
+}
+
 func TestTheLogsOfTwoMiddleboxesNeverPassForOne(t *testing.T) {
 	if a, b := accessLog(t, "10.0.0.2", []int{1}), accessLog(t, "10.0.0.3", []int{1}); a.Files[0].ID == b.Files[0].ID {
 		t.Errorf("both are %s", a.Files[0].ID)

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/leasemap/leasemap/internal/tools/accesslog"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -53,10 +54,11 @@ type Set struct {
 	reporters    reporters
 	crowds       crowds
 	ways         addrPairs
-	portless     map[uint64]bool     // By a hash of the sender and the receiver's port, the rows with no source port.
-	hubbleEvents int                 // The events of Hubble's leases, and of their routes.
-	earlyEnds    map[term]time.Time  // Of the terms that have several.
-	leased       map[wire.Scope]bool // The scopes that events have.
+	portless     map[uint64]bool       // By a hash of the sender and the receiver's port, the rows with no source port.
+	hubbleEvents int                   // The events of Hubble's leases, and of their routes.
+	earlyEnds    map[term]time.Time    // Of the terms that have several.
+	leased       map[wire.Scope]bool   // The scopes that events have.
+	answers      accesslog.LastAnswers // Nil unless there are access logs.
 }
 
 // A File describes one file of a set.
