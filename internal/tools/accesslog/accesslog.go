@@ -92,6 +92,8 @@ type entry struct {
 	covered bool
 	// connection is nginx's number for the client's, with a star before it.
 	connection string
+	// forwarded is the client that nginx took from a header, if the line has that too.
+	forwarded netip.Addr
 }
 
 // A Parser reads the lines of one log, in order.

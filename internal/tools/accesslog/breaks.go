@@ -1,6 +1,7 @@
 package accesslog
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"regexp"
@@ -22,11 +23,13 @@ const (
 	maxBreaks  = 1024
 	// LateBy is how many requests may come between one and its error.
 	LateBy = 256
+	// nginx cuts an error off at 2,048 bytes with its line end. One of cutOff bytes may have lost its backend, as after a long URL.
+	cutOff = 2040
 	// Any two time zones are a multiple of zoneStep apart.
 	zoneStep = 15 * time.Minute
 )
 
-// A replyBreak is an error of a backend whose status had been passed on.
+// A replyBreak is an error of a backend whose status had been passed on. Its Backend is invalid if that was cut off.
 type replyBreak struct {
 	Connection string         `json:"connection"`
 	Client     netip.Addr     `json:"client"`
@@ -39,6 +42,16 @@ type replyBreak struct {
 	earlier int
 }
 
+// mayBeOf reports whether it may be of a request to a backend. Only its connection can stand in for that.
+func (b *replyBreak) mayBeOf(backend netip.AddrPort, sameConnection bool) bool {
+	if b.Backend.IsValid() {
+		return b.Backend == backend
+	}
+	return sameConnection && backend.IsValid()
+}
+
+func (e *entry) clientInErrors() netip.Addr { return cmp.Or(e.forwarded, e.client.Addr()) }
+
 // A served is what is kept of a request. Its connection is 0 if its line names none.
 type served struct {
 	connection uint64
@@ -50,7 +63,8 @@ type served struct {
 }
 
 // breakLine has no text of a client's before the backend but the request line, in which nginx allows no further space.
-var breakLine = regexp.MustCompile(`^\S+ \S+ \[error\] \S+ (\*\d+) (?:[^"]* while reading upstream|upstream [^"]* while sending to client), client: ([^,]+),.*?, upstream: "\w+://([^/"]+)`)
+var breakLine = regexp.MustCompile(`^\S+ \S+ \[error\] \S+ (\*\d+) (?:[^"]* while reading upstream|(?:upstream|(?:recv|readv|SSL_read)\(\) failed) [^"]* while sending to client), ` +
+	`client: ([^,]+),(?:.*?, upstream: "\w+://([^/"]+)[/"])?`)
 
 // noteBreak reports whether a line tells of one.
 func (p *Parser) noteBreak(line string) bool {
@@ -62,7 +76,7 @@ func (p *Parser) noteBreak(line string) bool {
 		return false
 	}
 	client, _ := parseAddress(m[2])
-	if backend, ok := parseAddress(m[3]); ok {
+	if backend, ok := parseAddress(m[3]); ok || m[3] == "" && len(line) >= cutOff {
 		b, connection := replyBreak{Connection: strings.Clone(m[1]), Client: client.Addr(), Backend: backend}, xxhash.Sum64String(m[1])
 		if i := slices.IndexFunc(p.served, func(s served) bool { return s.connection == connection }); i >= 0 {
 			b.Client, b.Late = p.served[i].client, true // The error's own client may be a forwarded one.
@@ -72,7 +86,7 @@ func (p *Parser) noteBreak(line string) bool {
 			s := &p.served[i]
 			endedSince := (s.end.Sub(at)%zoneStep+zoneStep)%zoneStep <= breakLasts
 			taken := func(other replyBreak) bool { return other.earlier == s.number }
-			if s.backend == backend && s.client == b.Client && endedSince && (s.connection == 0 || s.connection == connection) && !slices.ContainsFunc(p.Breaks, taken) {
+			if b.mayBeOf(s.backend, s.connection == connection) && s.client == b.Client && endedSince && (s.connection == 0 || s.connection == connection) && !slices.ContainsFunc(p.Breaks, taken) {
 				b.earlier = s.number
 			}
 		}
@@ -93,7 +107,7 @@ func (p *Parser) takeBreak(e *entry) {
 		}
 		switch over := e.end.After(b.Until); {
 		case over && b.earlier == 0:
-		case !over && !found && b.Backend == e.backend && (b.Connection == e.connection || (e.connection == "" || b.Late && b.earlier == 0 && good) && b.Client == e.client.Addr()):
+		case !over && !found && b.mayBeOf(e.backend, b.Connection == e.connection) && (b.Connection == e.connection || (e.connection == "" || b.Late && b.earlier == 0 && good) && b.Client == e.clientInErrors()):
 			e.status, found = broken(e.status), true
 		default:
 			rest = append(rest, b)
@@ -107,7 +121,7 @@ func (p *Parser) noteServed(e *entry, wrapped bool) {
 	if p.returned++; p.Format != "nginx" || !wrapped && e.connection == "" {
 		return
 	}
-	s := served{client: e.client.Addr(), backend: e.backend, end: e.end}
+	s := served{client: e.clientInErrors(), backend: e.backend, end: e.end}
 	if e.connection != "" {
 		s.connection = xxhash.Sum64String(e.connection)
 	}

@@ -204,6 +204,7 @@ const (
 	nginxUpstream
 	nginxBackends
 	nginxStatuses
+	nginxConnection
 	nginxMarks
 	nginxFields = nginxMarks + 4
 )
@@ -211,7 +212,7 @@ const (
 var nginxNames = map[string]int{
 	"msec": nginxMsec, "time_iso8601": nginxISO, "time_local": nginxLocal, "request_time": nginxTook,
 	"realip_remote_addr": nginxPeer, "remote_addr": nginxClient, "server_addr": nginxOwn, "server_port": nginxPort, "status": nginxStatus,
-	"proxy_upstream_name": nginxUpstream, "proxy_host": nginxUpstream, "upstream_addr": nginxBackends, "upstream_status": nginxStatuses,
+	"proxy_upstream_name": nginxUpstream, "proxy_host": nginxUpstream, "upstream_addr": nginxBackends, "upstream_status": nginxStatuses, "connection": nginxConnection,
 	"limit_req_status": nginxMarks, "limit_conn_status": nginxMarks + 1, "upstream_http_grpc_status": nginxMarks + 2, "upstream_trailer_grpc_status": nginxMarks + 3,
 }
 
@@ -242,6 +243,12 @@ func (p *Parser) nginxObject(line string) (e entry, err error) {
 	e = entry{
 		took: r.seconds(f[nginxTook]), client: r.optional(client), status: r.number(f[nginxStatus]),
 		middlebox: r.withPort(r.optional(f[nginxOwn]), f[nginxPort]), upstream: f[nginxUpstream],
+	}
+	if forwarded, ok := parseAddress(f[nginxClient]); ok {
+		e.forwarded = forwarded.Addr()
+	}
+	if number := f[nginxConnection]; number != "" && strings.Trim(number, "0123456789") == "" { // Some logs give the name to the header.
+		e.connection = "*" + number
 	}
 	e.takeAttempts(f[nginxBackends], f[nginxStatuses])
 	for _, mark := range f[nginxMarks:] {

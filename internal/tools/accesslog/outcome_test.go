@@ -81,6 +81,15 @@ func TestNginxBlamesTheServerThatMadeTheStatus(t *testing.T) {
 		return `2027/01/09 13:00:01 [` + level + `] 8#8: *9 ` + what + ` while reading upstream, client: 10.1.0.11, server: , request: "GET /pay HTTP/1.1", upstream: "http://10.1.0.21:9000/pay"`
 	}
 	died, whole := broke("error", "upstream prematurely closed connection"), ingress(200, checkout, "10.1.0.21:9000", "200")
+	onNine := marked("200 pool 10.1.0.21:9000 | 200 | - - - - *9")
+	reset := strings.Replace(broke("error", "recv() failed (104: Connection reset by peer)"), "reading upstream", "sending to client", 1)
+	cutBefore := func(text string) string {
+		kept, _, _ := strings.Cut(died, text)
+		return strings.Replace(kept, "/pay", "/pay"+strings.Repeat("a", 2047-len(kept)), 1)
+	}
+	balanced := func(more string) string {
+		return strings.Replace(object(`"realip_remote_addr":"10.1.0.11","remote_addr":"192.0.2.1","upstream_addr":"10.1.0.21:9000"`+more), "503", "200", 1)
+	}
 	check(t, "nginx",
 		when("a reply that broke off", "web > ingress > checkout failed for "+checkout, died, whole),
 		when("the reply after that", "web > ingress > checkout", died, whole, whole),
@@ -90,6 +99,15 @@ func TestNginxBlamesTheServerThatMadeTheStatus(t *testing.T) {
 		when("a break that is told late", "web > ingress > checkout failed for pool", marked("200 pool 10.1.0.21:9000 | 200 | - - - - *9"), died, marked("200 pool 10.1.0.21:9000 | 200 | - - - - *4")),
 		when("a late break with a forwarded client", "web > ingress > checkout failed for pool", marked("200 pool 10.1.0.21:9000 | 200 | - - - - *9"),
 			strings.Replace(died, "10.1.0.11", "192.0.2.1", 1), marked("200 pool 10.1.0.21:9000 | 200 | - - - - *4")),
+		when("a break that is cut short", "web > ingress > checkout failed for pool", cutBefore("upstream: "), onNine),
+		when("a break that is cut in its backend", "web > ingress > checkout failed for pool", cutBefore("1:9000"), onNine),
+		when("a break that is cut short, on another connection", "web > ingress > checkout", cutBefore("upstream: "), strings.Replace(onNine, "*9", "*4", 1)),
+		when("a short error with no backend", "web > ingress > checkout", strings.Split(died, ", upstream: ")[0], onNine),
+		when("a reset while the client is behind", "web > ingress > checkout failed for pool", reset, onNine),
+		when("a client's own reset", "web > ingress > checkout", strings.Replace(reset, "[error]", "[info]", 1), onNine),
+		when("a break behind a balancer", "web > ingress > checkout failed", strings.Replace(died, "10.1.0.11", "192.0.2.1", 1), balanced("")),
+		when("a break of a connection in JSON", "web > ingress > checkout failed", strings.Replace(died, "10.1.0.11", "192.0.2.2", 1), balanced(`,"connection":9`)),
+		when("a break of another connection in JSON", "web > ingress > checkout", strings.Replace(died, "10.1.0.11", "192.0.2.1", 1), balanced(`,"connection":4`)),
 		when("a reply that was buffered", "web > ingress > checkout", broke("warn", "an upstream response is buffered to a temporary file"), whole),
 		when("an error page", "web > ingress > checkout failed", ingress(503, page, "10.1.0.21:9000 : 10.1.0.24:8080", "503 : 503")),
 		when("a retry and a page", "web > ingress > checkout failed", ingress(502, page, "10.1.0.25:9000, 10.1.0.21:9000 : 10.1.0.24:8080", "502, 502 : 502")),
