@@ -64,16 +64,25 @@ type Sighting struct {
 }
 
 // PackSightings packs a Forward's calls. They must be in order, and the first at its time First.
-func PackSightings(list []Sighting) (sightings, onward string) {
-	var packed, marks []byte
-	changed := slices.ContainsFunc(list, func(s Sighting) bool { return s.Onward != 0 })
+func PackSightings(list []Sighting) string {
+	var packed []byte
 	for i, s := range list {
 		ticks := (s.Time-list[0].Time)/sightingTick - (list[max(i-1, 0)].Time-list[0].Time)/sightingTick
-		if packed = binary.AppendUvarint(binary.LittleEndian.AppendUint32(packed, s.Mark), uint64(ticks)); changed {
-			marks = binary.LittleEndian.AppendUint32(marks, s.Onward)
-		}
+		packed = binary.AppendUvarint(binary.LittleEndian.AppendUint32(packed, s.Mark), uint64(ticks))
 	}
-	return string(packed), string(marks)
+	return string(packed)
+}
+
+// PackOnward packs the same calls' marks for a Forward's Onward, which is empty if masquerade changed none.
+func PackOnward(list []Sighting) string {
+	if !slices.ContainsFunc(list, func(s Sighting) bool { return s.Onward != 0 }) {
+		return ""
+	}
+	var marks []byte
+	for _, s := range list {
+		marks = binary.LittleEndian.AppendUint32(marks, s.Onward)
+	}
+	return string(marks)
 }
 
 // Calls yields the Sightings, as far as they are well formed.

@@ -157,8 +157,8 @@ func (p *publisher) list() (all []wire.Forward) {
 			if n := len(b.sightings); n > 0 {
 				slices.SortStableFunc(b.sightings, func(a, b wire.Sighting) int { return cmp.Compare(a.Time, b.Time) })
 				w.First, w.Last = b.sightings[0].Time, b.sightings[n-1].Time
-				if w.Sightings, w.Onward = wire.PackSightings(b.sightings); p.withoutOnward.Load() {
-					w.Onward = ""
+				if w.Sightings = wire.PackSightings(b.sightings); !p.withoutOnward.Load() {
+					w.Onward = wire.PackOnward(b.sightings)
 				}
 				all = append(all, w)
 			}
