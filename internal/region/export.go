@@ -8,13 +8,21 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
-// pageAddresses is about 1.5 MB of tenures, and four requests. Only tests change it.
-var pageAddresses = 20_000
+// The bounds of a page. Only tests change them.
+var (
+	// pageAddresses is four requests, if each address has one tenure.
+	pageAddresses = 20_000
+	// A page ends with the address whose tenures reach pageBytes, and is made from pageRecords at a time.
+	pageBytes, pageRecords = 8 << 20, 40_000
+	// sliceRecords bounds what a follower that is catching up must hold before it can settle any.
+	sliceRecords = 200_000
+)
 
 // A LeasesRequest asks a region what has changed in its own leases. The region keeps nothing between requests.
 type LeasesRequest struct {
@@ -28,6 +36,17 @@ type LeasesRequest struct {
 	Rest hop.Time `cbor:",omitempty"`
 	// Roles asks for the routes that say which services are middleboxes there. Release 0.6.0 would misread them.
 	Roles bool `cbor:",omitempty"`
+	// Vouched is as in lease.Reader, or 0 before version 9. Without it a page is in no slice, and defers nothing.
+	Vouched hop.Time `cbor:",omitempty"`
+}
+
+// after returns the request that follows a page which has left more, as if that had been stored.
+func (r *LeasesRequest) after(page *LeasesPage, from hop.Time) LeasesRequest {
+	next := LeasesRequest{Seen: page.Cursor, From: max(r.From, from), Rest: r.Rest}
+	if r.Vouched != 0 {
+		next.Vouched = max(r.Vouched, page.Complete)
+	}
+	return next
 }
 
 // A LeasesPage is the next changes after a cursor.
@@ -48,6 +67,8 @@ type LeasesPage struct {
 	Awaited   []byte   `cbor:",omitempty"`
 	Addresses []AddressTenures
 	More      bool `cbor:",omitempty"`
+	// Deferred has, in order, those of the request's Also that did not fit.
+	Deferred []address.Address `cbor:",omitempty"`
 	// AllRoutes means that no other service has any.
 	Routes    map[string][]lease.RouteTenure `cbor:",omitempty"`
 	AllRoutes bool                           `cbor:",omitempty"`
@@ -58,7 +79,12 @@ type LeasesPage struct {
 	From hop.Time
 }
 
-// AddressTenures are all those of an IP or range from a time on.
+func (p *LeasesPage) defers(a address.Address) bool {
+	_, found := slices.BinarySearchFunc(p.Deferred, a, address.Address.Compare)
+	return found
+}
+
+// AddressTenures are all those of an IP or range from a time on. In a lease.Slice they are as that leaves them.
 type AddressTenures struct {
 	_       struct{} `cbor:",toarray"`
 	Address address.Address
@@ -77,7 +103,17 @@ func Export(view *control.View, table *lease.Table, clusterID string, request *L
 	isOwn := func(a address.Address) bool {
 		return slices.ContainsFunc(ranges, func(r address.Address) bool { return r.Covers(a) })
 	}
-	next, err := table.PageAfter(request.Seen, view.Position, page.From, pageAddresses, isOwn)
+	reader := lease.Reader{
+		Position: view.Position, Complete: view.OwnLeasesBefore, From: page.From, Wanted: isOwn,
+		Most: lease.Bound{Addresses: pageAddresses, Records: pageRecords}, Vouched: request.Vouched,
+	}
+	if request.Vouched != 0 && view.Rules >= compat.Second {
+		reader.SliceRecords = sliceRecords
+	}
+	next, err := table.PageAfter(request.Seen, reader)
+	if err == nil {
+		err = (&pageFiller{page: page, table: table, ranges: ranges, room: pageBytes}).fill(request, &next, isOwn)
+	}
 	if errors.Is(err, lease.ErrBehind) { // The follower can tell another cluster from a node that is behind.
 		return page, nil
 	} else if err != nil {
@@ -87,36 +123,9 @@ func Export(view *control.View, table *lease.Table, clusterID string, request *L
 	if rest := view.RestBefore.Floor(); !page.More && rest > max(request.Rest, page.Complete) {
 		page.Rest, page.Awaited = rest, view.OwnAwaited.Within(own.Ranges)
 	}
-	also := request.Also[:min(len(request.Also), pageAddresses)]
-	if request.Seen.Read == 0 {
-		also = slices.Concat(also, ranges)
+	if next.EndsSlice && page.Cursor.Listing != 0 { // Every address has come, and the follower states no progress until the listing ends.
+		page.More, page.Marks.AsOf = false, page.Complete
 	}
-	for _, a := range also {
-		if next.From[a] = page.From; !isOwn(a) {
-			delete(next.From, a)
-		}
-	}
-	// An event may be too late for the follower and not for this region. The follower then gives its own notice.
-	byStart, horizon := map[hop.Time][]address.Address{}, table.Horizon()
-	for _, a := range slices.SortedFunc(maps.Keys(next.From), address.Address.Compare) {
-		from := next.From[a]
-		if from < horizon { // They share one reading of the archive.
-			from = min(from, page.From)
-		}
-		byStart[from] = append(byStart[from], a)
-	}
-	for from, group := range byStart {
-		err := table.Tenures(group, from, func(a address.Address, tenures []lease.Tenure) {
-			if slices.Contains(ranges, a) {
-				tenures = withoutGaps(tenures, from)
-			}
-			page.Addresses = append(page.Addresses, AddressTenures{Address: a, From: from, Tenures: tenures})
-		})
-		if err != nil {
-			return nil, api.Errorf(api.CodeUnavailable, "%v", err)
-		}
-	}
-	slices.SortFunc(page.Addresses, func(a, b AddressTenures) int { return a.Address.Compare(b.Address) })
 	page.Labels, page.HasLabels = ownLabels(view, request)
 	routes := request.Seen
 	page.Routes, page.AllRoutes = table.RoutesSince(&routes, page.From, request.Roles)
@@ -126,6 +135,56 @@ func Export(view *control.View, table *lease.Table, clusterID string, request *L
 		return region != own.Name
 	})
 	return page, nil
+}
+
+// A pageFiller adds addresses to a page while that has room.
+type pageFiller struct {
+	page   *LeasesPage
+	table  *lease.Table
+	ranges []address.Address
+	room   int
+}
+
+// fill adds those that a request asks for, and then those that have changed. It ends next at the last that fits.
+func (f *pageFiller) fill(request *LeasesRequest, next *lease.Page, isOwn func(address.Address) bool) error {
+	asked := slices.DeleteFunc(slices.Clone(request.Also[:min(len(request.Also), pageAddresses)]), func(a address.Address) bool { return !isOwn(a) })
+	mayDefer := request.Vouched != 0
+	if request.Seen.Read == 0 {
+		asked, mayDefer = append(asked, f.ranges...), false
+	}
+	slices.SortFunc(asked, address.Address.Compare)
+	asked = slices.Compact(asked)
+	n, err := f.add(asked, func(address.Address) hop.Time { return f.page.From }, hop.Forever, mayDefer)
+	if err != nil {
+		return err
+	}
+	f.page.Deferred = asked[n:]
+	for _, a := range asked[:n] {
+		delete(next.From, a)
+	}
+	// An event may be too late for the follower and not for this region. The follower then gives its own notice.
+	changed := slices.SortedFunc(maps.Keys(next.From), address.Address.Compare)
+	if n, err = f.add(changed, func(a address.Address) hop.Time { return next.From[a] }, next.Until, true); err == nil && n < len(changed) {
+		next.EndAt(changed[n-1])
+	}
+	slices.SortFunc(f.page.Addresses, func(a, b AddressTenures) int { return a.Address.Compare(b.Address) })
+	return err
+}
+
+// add returns how many of some sorted addresses it has added: the first of them, and all unless it may stop.
+func (f *pageFiller) add(addresses []address.Address, from func(address.Address) hop.Time, until hop.Time, mayStop bool) (n int, err error) {
+	err = f.table.Tenures(addresses, from, until, pageRecords, func(a address.Address, tenures []lease.Tenure) bool {
+		if slices.Contains(f.ranges, a) {
+			tenures = withoutGaps(tenures, from(a))
+		}
+		for i := range tenures {
+			f.room -= tenures[i].Bytes()
+		}
+		f.page.Addresses = append(f.page.Addresses, AddressTenures{Address: a, From: from(a), Tenures: tenures})
+		n++
+		return f.room > 0 || !mayStop
+	})
+	return n, err
 }
 
 // withoutGaps gives to nobody the times in which one of the region's whole ranges has no owner. No wider range of a

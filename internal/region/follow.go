@@ -137,6 +137,9 @@ func (f *follower) copyNext(ctx context.Context) (more bool, err error) {
 		}
 	}
 	request := LeasesRequest{Seen: f.copy.Cursor, From: max(view.Doubts.FixedFor(r.source, view.FixedBefore), peer.Since, f.copy.From), Rest: f.copy.Rest}
+	if view.Rules >= compat.Second {
+		request.Vouched = max(1, f.copy.Progress, f.copy.Rest)
+	}
 	first := request.Seen.Read == 0
 	if first { // What was complete stands, even if the peer has been restored from before it.
 		request.From = max(request.From, f.copy.Progress)
@@ -177,8 +180,9 @@ func (f *follower) copyNext(ctx context.Context) (more bool, err error) {
 	if f.backlog++; !page.More {
 		f.backlog = 0
 	} else if f.backlog&(f.backlog-1) != 0 { // The peer makes the next page while this one is stored. So rounds double in length.
-		f.ahead = r.fetch(ctx, LeasesRequest{Seen: page.Cursor, From: max(request.From, f.copy.From), Rest: request.Rest})
+		f.ahead = r.fetch(ctx, request.after(page, f.copy.From))
 	}
+	request.Also = slices.DeleteFunc(request.Also, page.defers)
 	if err := r.copyLabels(ctx, page); err != nil {
 		return false, err
 	}

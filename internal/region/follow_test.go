@@ -14,6 +14,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
@@ -187,7 +188,7 @@ func TestCopyEndsWithEveryOwnerAndRouteOfItsRegion(t *testing.T) {
 	for seed := range uint64(60) {
 		pageAddresses = 2 + int(seed%4)
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			east, west, from := follow(t, rand.New(rand.NewPCG(seed, 0)))
+			east, west, from := follow(t, rand.New(rand.NewPCG(seed, 0)), compat.First, func(*LeasesPage) {})
 			if err := errors.Join(compareOwners(east, west, from, hop.Forever), compareRoutes(east, west, from)); err != nil || east.tooLate > 0 {
 				t.Fatalf("%d claims were too late, and %v", east.tooLate, err)
 			}
@@ -196,7 +197,7 @@ func TestCopyEndsWithEveryOwnerAndRouteOfItsRegion(t *testing.T) {
 }
 
 // follow also returns the time before which west's restore has lost what east keeps.
-func follow(t *testing.T, random *rand.Rand) (east, west *side, from hop.Time) {
+func follow(t *testing.T, random *rand.Rand, version compat.Version, note func(*LeasesPage)) (east, west *side, from hop.Time) {
 	t.Helper()
 	healthy := false
 	east = &side{table: lease.NewTable(nil, ""), lose: func() (bool, bool) { return !healthy && random.IntN(15) == 0, !healthy && random.IntN(15) == 0 }}
@@ -206,6 +207,7 @@ func follow(t *testing.T, random *rand.Rand) (east, west *side, from hop.Time) {
 		{Kind: api.Acquire, Time: second(30).UTC(), Address: host(0), Workload: "endpoint", Service: "outside", UntilReleased: true},
 	}})
 	west = &side{table: lease.NewTable(nil, ""), view: control.View{Position: 1, Regions: control.Regions{Name: "west", Ranges: westRanges}}}
+	east.view.Rules, west.view.Rules = version, version
 	cluster, behind, backups, from := "founded", west.clone(t), [...]*side{east.clone(t), west.clone(t)}, second(-50)
 	ask := func(_ context.Context, _ uint32, request *LeasesRequest, page *LeasesPage) error {
 		replica := west
@@ -223,6 +225,7 @@ func follow(t *testing.T, random *rand.Rand) (east, west *side, from hop.Time) {
 		if refusal != nil {
 			t.Fatal(refusal)
 		}
+		note(answer)
 		return replies(Pack(answer), page)
 	}
 	f, old, cutUntil := &follower{node: east, region: "west", ask: ask}, (*follower)(nil), 0

@@ -32,13 +32,14 @@ func appendRevisions(dst, have, want []api.Claim, from time.Time, all bool) []ap
 			dst = append(dst, revised)
 		}
 	}
-	for _, c := range want {
-		c.ID = strconv.FormatInt(c.Sure.From.UnixNano(), 36)
-		// It may take the name of one that has just been retracted.
-		dst = append(dst[:first], slices.DeleteFunc(dst[first:], func(old api.Claim) bool { return sameName(old, c) })...)
-		dst = append(dst, c)
+	for i := range want {
+		want[i].ID = strconv.FormatInt(want[i].Sure.From.UnixNano(), 36)
 	}
-	return dst
+	// One may take the name of a claim that has just been retracted.
+	kept := slices.DeleteFunc(dst[first:], func(old api.Claim) bool {
+		return slices.ContainsFunc(want, func(c api.Claim) bool { return sameName(old, c) })
+	})
+	return append(dst[:first+len(kept)], want...)
 }
 
 // goesOn reports whether a wanted claim, which begins no earlier than from, is the rest of an old one.

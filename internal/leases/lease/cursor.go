@@ -34,6 +34,21 @@ type Step struct {
 	Position Position
 	Cuts     uint64
 	After    *address.Address
+	Slice    Slice `cbor:",omitzero"`
+}
+
+// A Reader says what a page is to have.
+type Reader struct {
+	// Position is the table's, and Complete the time before which no later record is to change a wanted address.
+	Position Position
+	Complete hop.Time
+	// From is the first time that it needs.
+	From   hop.Time
+	Wanted func(address.Address) bool
+	Most   Bound
+	// SliceRecords is 0 if it takes no slices. None ends before Vouched, up to which it already goes by what it has.
+	SliceRecords int
+	Vouched      hop.Time
 }
 
 // A Page is the next addresses after a cursor.
@@ -43,6 +58,33 @@ type Page struct {
 	Next Cursor
 	// Before is hop.Forever, or the time before which the later pages change nothing.
 	Before hop.Time
+	// Until is hop.Forever, or the end of the page's slice. EndsSlice says that another follows it.
+	Until     hop.Time
+	EndsSlice bool
+	// amid is Next, but for Step.After, if the step or slice has more addresses.
+	amid Cursor
+}
+
+// EndAt leaves the addresses after one for the next page.
+func (p *Page) EndAt(last address.Address) {
+	p.Next, p.Before, p.EndsSlice = p.amid, 0, false
+	p.Next.Step.After = &last
+}
+
+// newPage returns one with the addresses that have been found in a step, given the time before which later steps change nothing.
+func newPage(c Cursor, step Step, found *firstAddresses, before hop.Time) Page {
+	found.trim()
+	p := Page{From: found.from, Next: c, amid: c, Before: before, Until: cmp.Or(step.Slice.Until, hop.Forever)}
+	switch p.amid.Step = step; {
+	case found.last != nil:
+		p.EndAt(*found.last)
+	case p.Until != hop.Forever:
+		p.Next.Step = Step{Position: step.Position, Cuts: step.Cuts, Slice: Slice{From: p.Until, Complete: step.Slice.Complete}}
+		p.Before, p.EndsSlice = min(p.Until, step.Slice.Complete), true
+	default:
+		p.Next.Position, p.Next.Cuts, p.Next.Step = step.Position, step.Cuts, Step{}
+	}
+	return p
 }
 
 // ErrBehind says that a replica has yet to get as far as a cursor.
@@ -55,53 +97,57 @@ type taken struct {
 	Position Position
 }
 
-// PageAfter returns up to limit of the wanted addresses whose tenures may have changed between a cursor and a position,
+// PageAfter returns the next of the wanted addresses whose tenures may have changed between a cursor and the reader's position,
 // oldest first. Those of a resync, and those that have left memory meanwhile, may have changed from a time on.
 //
 // A page costs its own records, and one look at each of those that wait in memory for later pages.
-func (t *Table) PageAfter(c Cursor, v Position, from hop.Time, limit int, wanted func(address.Address) bool) (Page, error) {
+func (t *Table) PageAfter(c Cursor, reader Reader) (Page, error) {
 	t.mu.RLock()
 	changed, segments, cuts, taken := t.store.since(c.Position), t.segments, t.cuts, t.taken
 	begun := cuts + uint64(bit(t.cutting.Packed > 0))
 	t.mu.RUnlock()
-	if v < c.Read || cuts < max(c.Cuts, c.Step.Cuts) {
+	if reader.Position < c.Read || cuts < max(c.Cuts, c.Step.Cuts) {
 		return Page{}, ErrBehind
 	}
 	if c.Read == 0 {
-		c.Listing = v
+		c.Listing = reader.Position
 	}
-	r := pageReader{runs: changed.runs(c.Position, v), cursor: c, position: v, from: from, wanted: wanted, found: newFirstAddresses(c.Step.After, limit)}
-	step, found := c.Step, r.found
-	if step.After == nil {
-		step = Step{Position: r.stepEnd(limit), Cuts: cuts}
+	if c.Read = reader.Position; c.Step.Slice.From != 0 {
+		return t.pageOfLaterSlice(c, reader)
 	}
-	page := Page{Next: c, Before: min(r.addEvents(step.Position), r.addBuried(step.Position))}
+	var unread []*segment
 	if begun-c.Cuts > taken.Cuts || taken.Position > c.Position {
-		unread := slices.DeleteFunc(slices.Clone(segments), func(s *segment) bool { return s.Last <= c.Cuts || c.Listing != 0 && s.Horizon <= from })
-		if err := t.addArchived(found, unread, from, wanted); err != nil {
+		unread = slices.DeleteFunc(slices.Clone(segments), func(s *segment) bool { return s.Last <= c.Cuts || c.Listing != 0 && s.Horizon <= reader.From })
+	}
+	r := pageReader{Reader: reader, runs: changed.runs(c.Position, reader.Position), cursor: c, found: newFirstAddresses(c.Step.After, reader.Most)}
+	step := c.Step
+	if step.After == nil {
+		until, err := t.endOfSlice(0, reader, unread)
+		if err != nil {
 			return Page{}, err
 		}
-		if len(unread) > 0 && step.Cuts < begun { // A cut has come since the step began.
-			page.Before = 0
+		if step = (Step{Position: r.stepEnd(reader.Most.Addresses), Cuts: cuts}); until != hop.Forever {
+			step.Position, step.Slice = reader.Position, Slice{Until: until, Complete: reader.Complete}
 		}
 	}
-	found.trim()
-	if page.From, page.Next.Read, step.After = found.from, v, found.last; step.After != nil {
-		page.Next.Step, page.Before = step, 0
-	} else if page.Next.Position, page.Next.Cuts, page.Next.Step = step.Position, step.Cuts, (Step{}); step.Position < v {
-		page.Before = min(page.Before, hop.Forever-1)
+	before, until := min(r.addEvents(step.Position), r.addBuried(step.Position)), cmp.Or(step.Slice.Until, hop.Forever)
+	err := t.addArchived(r.found, unread, interval{from: reader.From, to: until}, func(f *fact) bool { return reader.Wanted(f.addr) })
+	if len(unread) > 0 && step.Cuts < begun { // A cut has come since the step began.
+		before = 0
+	} else if step.Position < reader.Position {
+		before = min(before, hop.Forever-1)
 	}
-	return page, nil
+	page := newPage(c, step, r.found, before)
+	maps.DeleteFunc(page.From, func(_ address.Address, from hop.Time) bool { return from >= until })
+	return page, err
 }
 
 // A pageReader finds a page's addresses in memory.
 type pageReader struct {
-	runs     []changeRun
-	cursor   Cursor
-	position Position
-	from     hop.Time
-	wanted   func(address.Address) bool
-	found    *firstAddresses
+	Reader
+	runs   []changeRun
+	cursor Cursor
+	found  *firstAddresses
 }
 
 // events yields those after the cursor, in the order of their positions.
@@ -117,14 +163,14 @@ func (r *pageReader) events(yield func(*event) bool) {
 
 // isNews passes over what a resync has had, since that takes an address in full with its first record.
 func (r *pageReader) isNews(e *event) bool {
-	return (e.at > r.cursor.Listing || e.previous == 0) && r.wanted(e.addr)
+	return (e.at > r.cursor.Listing || e.previous == 0) && r.Wanted(e.addr)
 }
 
 func (r *pageReader) add(a address.Address, from hop.Time) {
 	if r.cursor.Listing != 0 {
-		from = r.from
+		from = r.From
 	}
-	r.found.add(a, from)
+	r.found.add(a, from, 0)
 }
 
 // stepEnd returns the last position whose events hold at most limit of news, but no less than one entry's.
@@ -138,7 +184,7 @@ func (r *pageReader) stepEnd(limit int) Position {
 			}
 		}
 	}
-	return r.position
+	return r.Position
 }
 
 // addEvents adds those up to a position, and returns the time before which the later ones change nothing.
@@ -151,7 +197,7 @@ func (r *pageReader) addEvents(end Position) hop.Time {
 		case e.at <= end:
 		case r.cursor.Listing != 0:
 			return 0
-		case e.from < before && r.wanted(e.addr):
+		case e.from < before && r.Wanted(e.addr):
 			before = e.from
 		}
 	}
@@ -171,78 +217,10 @@ func (r *pageReader) addBuried(end Position) hop.Time {
 			continue
 		}
 		for i := range run.store.events {
-			if e := &run.store.events[i]; b.covers(e) && r.wanted(e.addr) {
+			if e := &run.store.events[i]; b.covers(e) && r.Wanted(e.addr) {
 				r.add(e.addr, b.Fixed)
 			}
 		}
 	}
 	return before
-}
-
-// AddressesAfter returns, in order, the first IPs and ranges that matter from a time on. A nil after asks for the very first.
-func (t *Table) AddressesAfter(after *address.Address, from hop.Time, limit int) (list []address.Address, more bool, err error) {
-	t.mu.RLock()
-	all, segments := t.store.freeze(), t.segments
-	t.mu.RUnlock()
-	found := newFirstAddresses(after, limit)
-	for e := range all.events {
-		found.add(e.addr, from)
-	}
-	segments = slices.DeleteFunc(slices.Clone(segments), func(s *segment) bool { return s.Horizon <= from })
-	err = t.addArchived(found, segments, from, func(address.Address) bool { return true })
-	found.trim()
-	return slices.SortedFunc(maps.Keys(found.from), address.Address.Compare), found.last != nil, err
-}
-
-// addArchived reads only the blocks whose addresses can be among the first.
-func (t *Table) addArchived(found *firstAddresses, segments []*segment, from hop.Time, wanted func(address.Address) bool) error {
-	for _, s := range segments {
-		for r, err := range t.recordsIn(s, func(b *block) bool { return found.after == nil || b.last.Compare(*found.after) > 0 }) {
-			if err != nil {
-				return err
-			}
-			if found.isPast(r.addr) {
-				break
-			}
-			if wanted(r.addr) {
-				found.add(r.addr, from)
-			}
-		}
-	}
-	return nil
-}
-
-// firstAddresses keeps the least limit of the addresses after one, with the earliest time of each.
-type firstAddresses struct {
-	from  map[address.Address]hop.Time
-	limit int
-	// after may be nil, and last is until some have been left out.
-	after, last *address.Address
-}
-
-func newFirstAddresses(after *address.Address, limit int) *firstAddresses {
-	return &firstAddresses{from: map[address.Address]hop.Time{}, limit: limit, after: after}
-}
-
-func (f *firstAddresses) isPast(a address.Address) bool {
-	return f.last != nil && a.Compare(*f.last) > 0
-}
-
-func (f *firstAddresses) add(a address.Address, from hop.Time) {
-	if f.after != nil && a.Compare(*f.after) <= 0 || f.isPast(a) {
-		return
-	}
-	if was, has := f.from[a]; !has || from < was {
-		f.from[a] = from
-	}
-	if len(f.from) > 2*f.limit {
-		f.trim()
-	}
-}
-
-func (f *firstAddresses) trim() {
-	if len(f.from) > f.limit {
-		f.last = new(slices.SortedFunc(maps.Keys(f.from), address.Address.Compare)[f.limit-1])
-		maps.DeleteFunc(f.from, func(a address.Address, _ hop.Time) bool { return f.isPast(a) })
-	}
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -45,41 +46,56 @@ func (t *routeTable) lastSeen(c Cursor) (fingerprint uint64) {
 	return fingerprint
 }
 
-// Tenures calls visit with those of each of some sorted addresses, from a time on.
-func (t *Table) Tenures(addresses []address.Address, from hop.Time, visit func(address.Address, []Tenure)) error {
-	for group := range slices.Chunk(addresses, lockedEvents) {
-		records, forgotten, err := t.appendRecords(nil, group, newest, interval{from: from, to: hop.Forever})
+// Bytes is about what it takes in memory, and more than it takes in a reply between regions.
+func (t *Tenure) Bytes() int {
+	return 128 + len(t.Service) + len(t.Workload) + len(t.Name) + len(t.Node) + len(t.Zone) + len(t.Version)
+}
+
+// Tenures calls visit, until it returns false, with those of each of some sorted addresses from its own time on. They go by the
+// records that count before until, and so are right up to then. It holds up to so many records at once, or those of one address.
+func (t *Table) Tenures(addresses []address.Address, from func(address.Address) hop.Time, until hop.Time, records int, visit func(address.Address, []Tenure) bool) error {
+	for most := (Bound{Addresses: lockedEvents, Records: records}); len(addresses) > 0; {
+		n, read, forgotten, err := t.readGroup(addresses, from, until, most)
 		if err != nil {
 			return err
 		}
-		t.mu.RLock()
-		known := t.dictionary
-		t.mu.RUnlock()
-		for _, a := range group {
-			var list []Tenure
-			found, records := findingsOf([]address.Address{a}, records, forgotten), records
-			if _, own := recordsOn(a, records); t.mayBeOverruled(own) {
-				if found, records, err = t.searchOwn(a, newest, interval{from: from, to: hop.Forever}); err != nil {
-					return err
-				}
+		for _, a := range addresses[:n] {
+			list, err := t.tenuresOf(a, interval{from: from(a), to: until, most: math.MaxInt}, read, forgotten)
+			if err != nil || !visit(a, list) {
+				return err
 			}
-			for i, f := range found {
-				until := hop.Forever
-				if i+1 < len(found) {
-					until = found[i+1].at
-				}
-				if f.owner != nobody && max(f.at, from) < until {
-					h := known.describe(a, f, records)
-					list = appendTenure(list, Tenure{
-						From: max(f.at, from), Until: until, Service: h.Service, Workload: h.Workload, Role: h.Role, Reserved: h.Reason == Reserved,
-						Name: h.Name, Node: h.Node, Zone: h.Zone, Version: h.Version,
-					})
-				}
-			}
-			visit(a, list)
+		}
+		if addresses, most.Addresses = addresses[n:], n; len(read) <= records/2 {
+			most.Addresses = min(2*n, lockedEvents)
 		}
 	}
 	return nil
+}
+
+func (t *Table) tenuresOf(a address.Address, during interval, records []record, forgotten hop.Time) (list []Tenure, err error) {
+	found := findingsOf([]address.Address{a}, records, forgotten)
+	if _, own := recordsOn(a, records); t.mayBeOverruled(own) {
+		if found, records, err = t.searchOwn(a, newest, during); err != nil {
+			return nil, err
+		}
+	}
+	t.mu.RLock()
+	known := t.dictionary
+	t.mu.RUnlock()
+	for i, f := range found {
+		from, until := max(f.at, during.from), hop.Forever
+		if i+1 < len(found) {
+			until = found[i+1].at
+		}
+		if f.owner != nobody && from < until {
+			h := known.describe(a, f, records)
+			list = appendTenure(list, Tenure{
+				From: from, Until: until, Service: h.Service, Workload: h.Workload, Role: h.Role, Reserved: h.Reason == Reserved,
+				Name: h.Name, Node: h.Node, Zone: h.Zone, Version: h.Version,
+			})
+		}
+	}
+	return list, nil
 }
 
 // appendTenure joins next to the last if it goes on from it.
