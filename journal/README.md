@@ -157,6 +157,7 @@ containers, with leases up to 90 s late.
 | | [An unanswered call belongs to whoever last answered](unanswered-calls.md) |
 | | [Rolling upgrades](rolling-upgrades.md) |
 | | [Formats that had changed under 0.6.0's numbers](formats-after-0.6.0.md) |
+| | [The bounds of the judge](bounds-of-the-judge.md) |
 | | [Outages and answers across the upgrade from 0.6.0](outages-across-an-upgrade.md) |
 | | [What broke first](roots.md) |
 | | [Runs of release 0.5.0](runs-of-0.5.0.md) |

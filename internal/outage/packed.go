@@ -19,6 +19,8 @@ type Packed struct {
 	Text string `cbor:",omitempty"`
 	// Withheld is the state's.
 	Withheld hop.Window `cbor:",omitempty"`
+	// Paths counts those of all its detectors.
+	Paths int `cbor:",omitempty"`
 }
 
 // A Packer has the memory that packing works in.
@@ -37,11 +39,11 @@ func (p *Packer) Pack(s *State) Packed {
 				l.Paths = append([]path(nil), l.Paths...)
 			}
 		}
-		return Packed{Live: &live, Withheld: s.Withheld()}
+		return Packed{Live: &live, Withheld: s.Withheld(), Paths: s.countPaths()}
 	}
 	p.coder = coder{data: p.data[:0], text: p.text[:0]}
 	p.state(s)
-	return Packed{Data: append([]byte(nil), p.data...), Text: string(p.text), Withheld: s.Withheld()}
+	return Packed{Data: append([]byte(nil), p.data...), Text: string(p.text), Withheld: s.Withheld(), Paths: s.countPaths()}
 }
 
 // Unpack returns a state that is good until the next call. So is the last that [Step] has made of it.

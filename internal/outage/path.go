@@ -87,7 +87,7 @@ func (j *judging) countRows() {
 		case len(old) > 0 && old[0].Path == rows[0].Path:
 			j.Paths, old = append(j.Paths, old[0]), old[1:]
 			j.count(&j.Paths[len(j.Paths)-1], rows, &j.Paths[len(j.Paths)-1])
-		case j.w.showsPath(rows):
+		case j.w.showsPath(rows), rows[0].Caller == Others: // A sum is no ghost.
 			if p := (path{Path: rows[0].Path}); j.count(&p, rows, nil) {
 				j.Paths = append(j.Paths, p)
 			}

@@ -36,12 +36,18 @@ func (r *reading) windows(q Question, part *Part) error {
 			break
 		}
 		records, filter := windowRecords, collapse.Everything
+		filter.Callees = q.Callees
 		if at+q.Step <= r.catalog.ExactBefore() && len(r.aside) == 0 { // A file has all kinds.
 			records = []collapse.Records{collapse.AllRecords}
 		}
 		r.piece.Reset()
 		for _, filter.Records = range records {
-			if _, err := r.scan(&r.piece, filter, at, at+q.Step); err != nil {
+			_, err := r.scan(&r.piece, filter, at, at+q.Step)
+			if r.piece.GivenUp() && at > q.From { // The earlier steps stand, and the next question begins with this one.
+				r.piece, part.Reached = collapse.Sum{}, at
+				return nil
+			}
+			if err != nil {
 				return err
 			}
 		}

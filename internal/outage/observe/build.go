@@ -583,6 +583,9 @@ func (b *builder) viaName(v collapse.Via) string {
 
 // finish turns ids into indexes, and sorts the rows.
 func (b *builder) finish() {
+	if len(b.facts.summed) > 0 {
+		b.rows = slices.DeleteFunc(b.rows, b.facts.hidesRelay)
+	}
 	places, counts := b.listParties()
 	b.starts = make([]struct{ rows, hits uint32 }, len(b.parties)+1)
 	b.finishHits(places)

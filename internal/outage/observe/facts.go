@@ -27,6 +27,8 @@ type facts struct {
 	// abandonedSince is the window from which the probes that are now passed over have been silent, or 0. Their notice covers only closed windows.
 	abandonedSince hop.Window
 	ranges         func() map[hop.ServiceID]bool
+	// summed has the crowds whose callers the rows give as others.
+	summed map[crowd]bool
 	// namesakes has each name's services of all regions. It and holding are nil until they are needed.
 	namesakes     map[string][]hop.ServiceID
 	namesakesByID hop.PerService[[]hop.ServiceID]

@@ -34,7 +34,9 @@ func NewInput(rows shard.WindowRows, end hop.Window, leases Leases, names Names,
 	in := &Input{At: rows.At, End: end, Finality: outage.Final, judged: outage.Final}
 	if in.directory = (directory{leases, regions}); len(rows.Rows) > 0 {
 		noRanges := func() map[hop.ServiceID]bool { return nil }
-		build(in, &facts{view: &control.View{Regions: regions}, table: leases, names: names, ranges: noRanges}, []shard.WindowRows{rows})
+		f := &facts{view: &control.View{Regions: regions}, table: leases, names: names, ranges: noRanges}
+		windows, summed := bounded([]shard.WindowRows{rows})
+		build(in, f.withOthers(summed), windows)
 	}
 	return in
 }

@@ -140,6 +140,7 @@ func (old recentBackends) after(in *Input) recentBackends {
 		return old
 	}
 	now, changed := history.Floor(in.At, history.Hour), map[endpoint]recentBackend{}
+	old, admitted := old.admit(in.Served, now)
 	for _, w := range in.Ways {
 		next := recentBackend{Door: w.Door, Backends: []Name{w.Backend}, By: w.By, Hour: now, Seen: 1}
 		if h, known := old.of(w.Door, in.At); known && h.Backends[0] == w.Backend {
@@ -156,7 +157,7 @@ func (old recentBackends) after(in *Input) recentBackends {
 		}
 		changed[w.Door] = next
 	}
-	for _, s := range in.Served {
+	for _, s := range admitted {
 		d := s.Upstream.endpoint()
 		changed[d] = recentBackend{Door: d, Backends: slices.Compact(append(changed[d].Backends, s.Backend)), Hour: now}
 	}

@@ -125,9 +125,10 @@ func (b *State) Step(in *Input) *State {
 	}
 	next.tenancies = b.followTenancies(in, now.more)
 	deferred, more := append(slices.Clip(b.deferred), now), slices.SortedFunc(maps.Keys(now.more), Name.compare)
+	crowded := b.crowded()
 	cuts := divide(in.count, len(in.parties), func(party int) uint32 { return in.starts[party].rows })
 	for _, t := range inParts(cuts, func(from, to int) *stepping {
-		t := &stepping{deferred: deferred}
+		t := &stepping{deferred: deferred, crowded: crowded}
 		t.merge(among(b.services, func(s service) Name { return s.Name }, in, from, to), now.shares(from, to, among(more, func(n Name) Name { return n }, in, from, to)))
 		return t
 	}) {
@@ -210,6 +211,9 @@ type stepping struct {
 	ended    []outage.Record
 	layout   layout
 	packer   outage.Packer
+	// crowded says which counts of paths to halve, and full that the service in hand may have no new one.
+	crowded func(paths int) bool
+	full    bool
 	// defers means that some service has a screen.
 	defers bool
 	// holding is nil until it is needed.
@@ -231,7 +235,7 @@ func (t *stepping) lacksAddress(in *Input, p party) bool {
 // step adds a service as it is after its share of the input, unless it is forgotten.
 func (t *stepping) step(s service, own *share) {
 	in, mayDefer := own.in, len(t.deferred) <= maxDeferred
-	switch {
+	switch s = t.makeRoom(s); {
 	case s.State.Live != nil, s.screen != nil && !mayDefer:
 		s = t.judge(s, own)
 	case !own.hasCalls():
@@ -264,7 +268,7 @@ func (t *stepping) screenOf(s *judged) *outage.Screen {
 
 // judge takes a service through the windows that it has deferred, and then through a share.
 func (t *stepping) judge(old service, own *share) service {
-	s, state := &judged{Name: old.Name, Trace: old.Trace, Many: old.Many, Last: old.Last, CoarseBefore: old.CoarseBefore}, t.packer.Unpack(&old.State)
+	s, state := old.with(outage.Packed{}), t.packer.Unpack(&old.State)
 	for i := old.from; old.screen != nil && i < len(t.deferred)-1; i++ {
 		if earlier := t.deferred[i].shareOf(s.Name); earlier.hasCalls() {
 			t.judgeShare(s, &state, &earlier)
@@ -287,6 +291,9 @@ func (t *stepping) judgeShare(s *judged, state *outage.State, own *share) {
 		}
 	}
 	w := t.layout.of(own)
+	if t.full {
+		state.SumNewPaths(w)
+	}
 	next, ended := outage.Step(*state, w)
 	if own.party.Idle && (state.GoesOn() || next.GoesOn()) && t.lacksAddress(in, own.party) { // Only an outage takes note of that.
 		w.NoAddress = true

@@ -1,0 +1,67 @@
+package observe
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/leasemap/leasemap/internal/outage"
+)
+
+// Invariant: what the judge takes of a window, and the paths that it keeps, are bounded for each service and in all. What it gives up
+// depends only on the services' sizes, so it is the same on every node, however the rows are sharded. journal/bounds-of-the-judge.md has the reasons.
+
+// A bound limits the sizes of services.
+type bound struct{ all, each int }
+
+// pathBound is for a window's weights, and for a state's paths. It is a variable for tests.
+var pathBound = bound{all: 2_000_000, each: 300_000}
+
+// A service with fewPaths or fewer is never cut down, whatever the others have.
+const fewPaths = 16
+
+// A tally sums the sizes of services by class. Those of one class differ by less than a factor of two.
+type tally [bits.UintSize + 1]int
+
+func classOf(size int) int { return bits.Len(uint(size)) }
+
+func (t *tally) add(size int) { t[classOf(size)] += size }
+
+// crowded returns which sizes to cut down, if that takes away one part in so many. It takes the classes that have the most in all,
+// so a mesh goes before one service that is larger than any of the mesh's.
+func (t tally) crowded(oneIn int) func(size int) bool {
+	surplus, cut := -pathBound.all, [len(t)]bool{}
+	for _, sum := range t {
+		surplus += sum
+	}
+	clear(t[:classOf(fewPaths)])
+	for most := slices.Max(t[:]); surplus > 0 && most > 0; most = slices.Max(t[:]) {
+		class := slices.Index(t[:], most)
+		cut[class], t[class], surplus = true, 0, surplus-most/oneIn
+	}
+	return func(size int) bool { return size > pathBound.each || size > fewPaths && cut[classOf(size)] }
+}
+
+// crowded returns which counts of paths the next step must halve.
+func (b *State) crowded() func(paths int) bool {
+	var t tally
+	for _, s := range b.services {
+		t.add(s.State.Paths)
+	}
+	return t.crowded(2)
+}
+
+// makeRoom halves the paths of a service that is crowded, and notes whether it may have new ones.
+func (t *stepping) makeRoom(s service) service {
+	if t.full = false; !t.crowded(s.State.Paths) {
+		return s
+	}
+	var state outage.State
+	state, t.full = t.packer.Unpack(&s.State).Halved()
+	s.judged = s.with(t.packer.Pack(&state))
+	return s
+}
+
+// with returns a copy that has another state.
+func (s *judged) with(state outage.Packed) *judged {
+	return &judged{Name: s.Name, State: state, Trace: s.Trace, Many: s.Many, Last: s.Last, CoarseBefore: s.CoarseBefore}
+}
