@@ -43,6 +43,6 @@ Three nodes of 2 GiB each, on a busy machine, one run each. A plain service fail
 
 ## What is left
 
-- The last row. Its 656,000 victims are copied for each window that is not final, at about 430 bytes each. The bound can't be much lower, since 300,000 paths that all fail must keep their names. Victims must become cheaper.
+- The last row. Its 656,000 victims are copied for each window that is not final, at about 430 bytes each. The bound can't be much lower, since 300,000 paths that all fail must keep their names. Victims must become cheaper. It is the known issue many-victims. Keeping only the newest states of such a chain still gave 3 deaths on 2 GiB, and none on 3 GiB, so it was not kept. With 300,000 victims no node died, with it or before any of this.
 - An outage whose victims come to be summed no longer sees their calls. It lasts until they are apart again, or for its idle hour.
 - One callee's rows are read at once, and a window's rows by upstream are not weighed.
