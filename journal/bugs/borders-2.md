@@ -7,7 +7,7 @@
 **Cause.** A role reached another region only on the leases in its own region's ranges. So east took `ingress` for a middlebox in just one region, its own, and led west's route there.
 
 **Fix.** A region's copy has each middlebox's role, wherever its addresses are. The role travels as a claim on a route that leads nowhere, from the shared port to the service's own port 1 or 2. So it has a time,
-is corrected and parked as routes are, and is in `leases export`. The table keeps it by the rule for any claimed role.
+is corrected and parked as routes are, and is in `leases export`. It follows from those claims, and is not stored.
 
 | Option | Verdict |
 |---|---|

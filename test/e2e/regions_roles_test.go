@@ -10,6 +10,7 @@ import (
 )
 
 // Each region has two gateways of the same names, in pods whose addresses no other region learns. West's "bare" has no route.
+// West also has one with the name of a plain service that east's "door" leads to.
 func TestARouteToAGatewayInANetworkIsNotFollowedByAnotherRegionsRoutes(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	t.Parallel()
@@ -26,13 +27,15 @@ func TestARouteToAGatewayInANetworkIsNotFollowedByAnotherRegionsRoutes(t *testin
 	call := func(src, dst netip.Addr, port uint16) api.Flow {
 		return api.Flow{Time: s.at(5), Src: netip.AddrPortFrom(src, 40_000), Dst: netip.AddrPortFrom(dst, port)}
 	}
+	door := east.ip(90)
 	balancer, gateways := west.ip(90), []api.Event{lease(pod(1), "ingress", api.RoleGateway), lease(pod(2), "bare", api.RoleGateway)}
 	events := map[*region][]api.Event{
-		east: {route("ingress", 443, "billing"), route("bare", 443, "billing")},
-		west: {lease(balancer, "balancer", api.RoleProxy), route("balancer", 1, "ingress"), route("balancer", 2, "bare"), route("ingress", 443, "checkout")},
+		east: {route("ingress", 443, "billing"), route("bare", 443, "billing"), lease(door, "door", api.RoleProxy), route("door", 1, "plain"), lease(pod(3), "plain", api.RoleService)},
+		west: {lease(balancer, "balancer", api.RoleProxy), route("balancer", 1, "ingress"), route("balancer", 2, "bare"), route("ingress", 443, "checkout"),
+			lease(pod(3), "plain", api.RoleGateway), route("plain", 443, "billing")},
 	}
 	flows := map[*region][]api.Flow{
-		east: {call(east.host("cart"), balancer, 1), call(east.host("kiosk"), balancer, 2)},
+		east: {call(east.host("cart"), balancer, 1), call(east.host("kiosk"), balancer, 2), call(east.host("web"), door, 1), call(door, pod(3), 443)},
 		west: {call(balancer, pod(1), 443), call(pod(1), west.host("checkout"), 443), call(balancer, pod(2), 443), call(pod(2), west.host("stock"), 443)},
 	}
 	s.send(0, all...)
@@ -42,7 +45,7 @@ func TestARouteToAGatewayInANetworkIsNotFollowedByAnotherRegionsRoutes(t *testin
 	}
 	s.send(60, all...)
 	for _, asked := range all {
-		for callee, want := range map[string][]string{"billing": nil, "checkout": {"cart [balancer ingress]"}, "stock": {"kiosk may by bare"}} {
+		for callee, want := range map[string][]string{"billing": nil, "plain": {"web [door]"}, "checkout": {"cart [balancer ingress]"}, "stock": {"kiosk may by bare"}} {
 			a := asked.finalEdges(during(s.start, s.at(60)) + "&callee=" + callee)
 			var got []string
 			for _, e := range a.Edges {

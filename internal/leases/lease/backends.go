@@ -222,6 +222,6 @@ func (t *Table) Routers(backends []hop.ServiceID) (routers []hop.ServiceID) {
 func (t *Table) HasBeenProxy(s hop.ServiceID) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	since, middlebox := t.middleboxes[s]
+	since, middlebox := t.rolesOf(s)
 	return middlebox && since[hop.Proxy] != hop.Forever
 }

@@ -1,6 +1,7 @@
 package lease
 
 import (
+	"maps"
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
@@ -10,7 +11,9 @@ import (
 // Only the leases in a region's ranges are copied, and a middlebox may have all its addresses in a network. So its role
 // is copied with its routes, as a claim on a route that leads nowhere.
 //
-// Invariant: every region knows the same middleboxes, and so leads a route to the same one.
+// That role follows from the claims, and is not stored.
+//
+// Invariant: a route leaves its region only if that has no middlebox of the name, and only for one with an address that it can reach.
 
 var middleboxRoles = [...]hop.Role{hop.Proxy, hop.Gateway}
 
@@ -19,43 +22,63 @@ func roleRoute(p hop.Party) Route {
 	return Route{Service: p.Service(), Port: api.SharedPort, Backend: p.Service(), BackendPort: uint16(p.Role())}
 }
 
-// copiedRole returns the party whose roleRoute a route is, or 0.
-func (t *Table) copiedRole(r Route) hop.Party {
-	for _, role := range middleboxRoles {
-		if p := hop.NewParty(r.Service, role); r == roleRoute(p) && !t.BeforeTurns && t.isCopy(r.Service) {
-			return p
-		}
-	}
-	return 0
-}
-
 func (t *Table) isCopy(s hop.ServiceID) bool {
 	return strings.HasPrefix(t.services.Name(s), api.RegionPrefix)
 }
 
-// reviseRoute is routeTable.revise, and also keeps a role that the claim copies. The caller holds the lock.
-func (t *Table) reviseRoute(c routeClaim, a arrival, changed map[port]hop.Time, out *Outcome) revision {
-	had := len(t.routes.claims)
-	v := t.routes.revise(c, a, changed, out)
-	if p := t.copiedRole(c.Route); p != 0 && len(t.routes.claims) > had {
-		held := record{fact: fact{party: p}}
-		t.noteClaimedRole(&held, &held, &v)
+// rolesOf returns when a service first had each role, by its leases or by such claims, and whether it has had any. The caller holds the lock.
+func (t *Table) rolesOf(s hop.ServiceID) (since roleTimes, middlebox bool) {
+	if since, middlebox = t.middleboxes[s]; !middlebox {
+		since = neverLeased
 	}
-	return v
-}
-
-// copiedRoleSince returns when a party first has its role by such claims, or hop.Forever.
-func (t *Table) copiedRoleSince(p hop.Party) hop.Time {
-	since, h := hop.Forever, t.routes.ports[newPort(p.Service(), api.SharedPort)]
-	if h == nil || t.copiedRole(roleRoute(p)) == 0 {
-		return since
-	}
-	for i, v := range routeRevisions(h.claims) {
-		if possible := v.possible(); h.claims[i].Route == roleRoute(p) && !possible.isEmpty() {
-			since = min(since, possible.From)
+	h := t.routes.ports[newPort(s, api.SharedPort)]
+	for _, role := range middleboxRoles {
+		if h == nil {
+			break
+		}
+		for _, c := range h.claimants[roleRoute(hop.NewParty(s, role))] {
+			if !c.isEmpty() && t.isCopy(s) {
+				since[role], middlebox = min(since[role], c.From), true
+			}
 		}
 	}
-	return since
+	return since, middlebox
+}
+
+// allMiddleboxes is rolesOf for every service that has had one. Don't change the map.
+func (t *Table) allMiddleboxes() map[hop.ServiceID]roleTimes {
+	if !t.HasCopies() {
+		return t.middleboxes
+	}
+	all := maps.Clone(t.middleboxes)
+	for s := range t.routes.byService {
+		if since, middlebox := t.rolesOf(s); middlebox {
+			all[s] = since
+		}
+	}
+	return all
+}
+
+// leadToOtherRegions finishes building a window's routes. A route names a service and no region. So if its backend is no middlebox
+// at home, and is leased as one in just one region that this table knows the leases of, it leads there.
+func (t *Table) leadToOtherRegions(c *cachedRoutes, w hop.Window) {
+	r, names, byName := c.routes, t.services.Again(), map[string][]hop.ServiceID{}
+	for s := range r.roles {
+		since := hop.Forever
+		if leased, has := t.middleboxes[s]; has {
+			since = min(leased[hop.Proxy], leased[hop.Gateway])
+		}
+		if c.changesAt(w, since); since < w.End() {
+			_, service := locate(names.Name(s))
+			byName[service] = append(byName[service], s)
+		}
+	}
+	for i, route := range r.sorted {
+		_, service := locate(names.Name(route.Backend))
+		if len(byName[service]) == 1 && r.Role(route.Service) != hop.Plain && r.Role(route.Backend) == hop.Plain {
+			r.sorted[i].Backend = byName[service][0]
+		}
+	}
 }
 
 // ownRoles returns the tenures of the roleRoutes, from a time on, of the middleboxes that are no copies. It also returns

@@ -16,7 +16,7 @@ func (t *Table) Profile(names Names, id hop.ServiceID) Profile {
 	p := Profile{Name: names.Name(id), Leased: names.Leased(id)}
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	if since, middlebox := t.middleboxes[id]; middlebox {
+	if since, middlebox := t.rolesOf(id); middlebox {
 		p.Roles = &since
 	}
 	return p

@@ -249,7 +249,7 @@ func (t *Table) MiddleboxesOf(d *Doubts) map[hop.ServiceID]Lag {
 		for _, l := range d.lags {
 			lags[t.sources.lookup(l.Name)] = l
 		}
-		for service := range t.middleboxes {
+		for service := range t.allMiddleboxes() {
 			for _, number := range t.routes.byService[service] {
 				h := t.routes.ports[newPort(service, number)]
 				for i := range h.events {

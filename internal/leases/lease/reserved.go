@@ -182,18 +182,3 @@ func locate(name string) (stored, service string) {
 	}
 	return "", name
 }
-
-// leadToOtherRegions finishes building a window's routes. A route names a service and no region, so if its backend is a
-// middlebox in just one region, it leads there. If it is one in several, each has its own routes, and the route stays at home.
-func (r *Routes) leadToOtherRegions(names Names) {
-	byName := map[string][]hop.ServiceID{}
-	for s := range r.roles {
-		_, service := locate(names.Name(s))
-		byName[service] = append(byName[service], s)
-	}
-	for i, route := range r.sorted {
-		if _, service := locate(names.Name(route.Backend)); len(byName[service]) == 1 && r.Role(route.Service) != hop.Plain {
-			r.sorted[i].Backend = byName[service][0]
-		}
-	}
-}

@@ -81,8 +81,8 @@ func (t *Table) reviewRoles() {
 func (t *Table) rolesInMemory(parties map[hop.Party]bool) map[hop.Party]hop.Time {
 	first := map[hop.Party]hop.Time{}
 	for p := range parties {
-		if first[p] = t.copiedRoleSince(p); t.archivedRoles[p] != 0 {
-			first[p] = min(first[p], t.archivedRoles[p])
+		if first[p] = hop.Forever; t.archivedRoles[p] != 0 {
+			first[p] = t.archivedRoles[p]
 		}
 	}
 	note := func(p hop.Party, from hop.Time) {

@@ -357,27 +357,30 @@ func (t *Table) routesOf(w hop.Window, virtualIPs bool) *Routes {
 	if routes := r.cached(w, virtualIPs); routes != nil {
 		return routes
 	}
-	cache, built := *r.cache.Load(), r.build(w, t.middleboxes, t.rebuilt, virtualIPs)
+	cache, built := *r.cache.Load(), r.build(w, t.allMiddleboxes(), t.rebuilt, virtualIPs)
 	if t.HasCopies() {
-		built.routes.leadToOtherRegions(t.services.Again())
+		t.leadToOtherRegions(&built, w)
 	}
 	r.cache.Store(new(append(slices.Clip(cache[max(0, len(cache)+1-maxCachedRoutes):]), built)))
 	return built.routes
 }
 
+// changesAt narrows the time for which a window's routes hold, so that it spans no change.
+func (c *cachedRoutes) changesAt(w hop.Window, at hop.Time) {
+	switch {
+	case at <= w.Start():
+		c.from = max(c.from, at)
+	case at >= w.End():
+		c.until = min(c.until, at)
+	default:
+		c.from, c.until = w.Start(), w.End()
+	}
+}
+
 func (t *routeTable) build(w hop.Window, middleboxes map[hop.ServiceID]roleTimes, rebuilt rebuiltRoles, virtualIPs bool) cachedRoutes {
 	r := &Routes{declared: map[hop.ServiceID]bool{}}
 	c := cachedRoutes{routes: r, until: hop.Forever, virtualIPs: virtualIPs}
-	changesAt := func(at hop.Time) {
-		switch {
-		case at <= w.Start():
-			c.from = max(c.from, at)
-		case at >= w.End():
-			c.until = min(c.until, at)
-		default:
-			c.from, c.until = w.Start(), w.End()
-		}
-	}
+	changesAt := func(at hop.Time) { c.changesAt(w, at) }
 	for p, history := range t.ports {
 		if _, middlebox := middleboxes[hop.ServiceID(p>>16)]; !middlebox && !virtualIPs || t.onlyNamesFleets(p) {
 			continue

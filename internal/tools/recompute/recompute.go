@@ -4,6 +4,7 @@
 package recompute
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"time"
@@ -89,6 +90,7 @@ type Map struct {
 	routes        map[listener][]route
 	routeClaims   map[listener]revisions
 	roles         map[party]time.Time // When each service first had each middlebox role.
+	leasedRoles   map[party]time.Time // Those that an address gave, and no other region's route.
 	unready       map[string]bool     // The services that were said to have no ready workload at some time.
 	claimants     map[string]bool     // The sources that have opened an epoch.
 
@@ -225,6 +227,7 @@ func (m *Map) LeasesComplete() {
 			m.prefixLengths = append(m.prefixLengths, at.prefix.Bits())
 		}
 	}
+	m.leasedRoles = maps.Clone(m.roles)
 	for _, all := range m.routeClaims {
 		m.noteClaimedRoles(all)
 	}

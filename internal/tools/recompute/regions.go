@@ -49,16 +49,16 @@ func inSeveralRegions(stops []stop) (stop, bool) {
 	return first, true
 }
 
-// inItsRegion returns a middlebox's backend in the one region where that is a middlebox too, if there is just one.
+// inItsRegion returns a middlebox's backend in the one region where that is leased as a middlebox too, if there is just one, and it is none at home.
 func (c collapser) inItsRegion(from stop, backend listener) listener {
 	name, found := fleetName(backend.service), map[string]bool{}
-	for p := range c.roles {
-		if strings.HasSuffix(p.service, name) && fleetName(p.service) == name && c.role(p.service) != api.RoleService {
+	for p, first := range c.leasedRoles {
+		if strings.HasSuffix(p.service, name) && fleetName(p.service) == name && first.Before(c.end) {
 			found[p.service] = true
 		}
 	}
 	for service := range found {
-		if len(found) == 1 && from.middlebox() {
+		if len(found) == 1 && from.middlebox() && c.role(backend.service) == api.RoleService {
 			backend.service = service
 		}
 	}
