@@ -10,13 +10,13 @@ To bring one back, run `git revert` on its commit, and take those that share fil
 
 | Feature | Commit | State | Open bugs |
 |---|---|---|---|
-| [Slow outages](slow-outages.md), durations and `slow-after` | 0ad324dd | Built and tested. It changes deltas, the judge's state and the settings | A stream that nothing marks can be slow (spans-unmarked-streams). A path that is slow each night pages each night (spans-nightly). `recompute` can differ after `slow-after` is set back (spans-setting) |
+| [Slow outages](slow-outages.md), durations and `slow-after` | 0ad324dd | Built and tested. Revert it after the traces and the deploys. It changes deltas, the judge's state and the settings | A stream that nothing marks can be slow (spans-unmarked-streams). A path that is slow each night pages each night (spans-nightly). `recompute` can differ after `slow-after` is set back (spans-setting) |
 | [Deploys](causes.md) on outages, changes and the timeline | 9a4bf9e5 | Built and tested. It adds versions' history to the lease table | A mild fault is `confined` to a version that gets nearly all calls (even-skew). An outage that is judged late has no versions (late-causes). deeds-8 and deeds-15 date versions wrongly |
 | [The MCP agent](mcp.md) | 9d036f0f | Built, and tested with the protocol's Go client | None known |
 | The Alertmanager file, the outages dashboard and the chart's `monitoring.rules` | 346b6e4b | Tested against a real Alertmanager. The dashboard's queries were run, and it was never seen in Grafana | None known |
 | [`/v1/batch`](kept-view.md#a-page-makes-one-request) | 7846bf10 | Built and tested. It saves requests, and no question's work | A proxy that lists paths blanks the web map until it passes this one |
 | [Ingress and Gateway API objects](ingress.md), and teams from controllers and namespaces | c98c59b7 | Tested against a real API server, and no real controller | A controller that gets another's address looks like an application |
-| [The agent for traces](spans.md), and spans | 2475e3f5 | Tested against OpenTelemetry's SDK and Collector | A span can count beside its request's line (spans-covered). A gateway with no route pages beside its backend (spans-unrouted). A sampled caller's failures page at 5% of the spans |
+| [The agent for traces](spans.md), and spans | 2475e3f5 | Tested against OpenTelemetry's SDK and Collector. Its bit in a request's status has since gone to `interrupted` | A span can count beside its request's line (spans-covered). A gateway with no route pages beside its backend (spans-unrouted). A sampled caller's failures page at 5% of the spans |
 
 These are new since 0.6.0, and stay because a fix can't do without them.
 
@@ -26,6 +26,8 @@ These are new since 0.6.0, and stay because a fix can't do without them.
 | `or_root`, `may_be_root` and two excuses | Answers that claim neither of two histories |
 | A request's `interrupted`, `stalled` and `silent_seconds`, and the warning `replies_interrupted` | logs-broken-reply, k-27 and logs-stale-endpoint |
 | `serve --replacing` | backup-5 and shifts-1 |
+| `leasemap-agent logs --last`, and `scope_overtaken` in answers | tails-4 and deeds-4 |
+| `IsFinalized` in the Go client | Sending nothing that 0.6.0 can't read |
 | `park-budget auto`, `ranges` and `parked_requests` in answers, a ticket for a change of regions, a forwarded call's `onward`, and `LeasemapClockBehind` | Known bugs of parking, ranges, delayed orders, published ports and clocks |
 | `bench --zones` and `leasemap_other_zone_bytes_total` | The benchmarks |
 | What to do, at the end of each warning | It is text, and nothing that a user can call |
