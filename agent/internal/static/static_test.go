@@ -28,7 +28,7 @@ func describe(f *file) string {
 }
 
 func TestFileAsPeopleAndProgramsSaveIt(t *testing.T) {
-	const want = "map[{edge 80}:{web 0 false} {edge 443}:{checkout 8080 false}]; checkout@10.0.0.6{checkout service} [{10.0.0.6/32 2 0} {2001:db8::6/128 2 0}]; " +
+	const want = "map[{edge 80}:{web 0} {edge 443}:{checkout 8080}]; checkout@10.0.0.6{checkout service} [{10.0.0.6/32 2 0} {2001:db8::6/128 2 0}]; " +
 		"edge@10.0.0.9{edge gateway} [{10.0.0.9/32 2 0}]; payments@api.example.com{payments service} []; " +
 		"internet@0.0.0.0/0{internet service} [{0.0.0.0/0 2 0}]; nobody@10.0.0.0/8{(unattributed) service} [{10.0.0.0/8 2 0}]"
 	utf16 := func(order unicode.Endianness) string {
