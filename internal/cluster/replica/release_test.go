@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/mesh"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/store"
@@ -30,7 +31,7 @@ func TestANodeAmongAnotherReleaseSaysSoAndCanGoBack(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	identity[0]--
+	identity[0] = byte(compat.First - 1)
 	if err := platform.WriteFile(n.Disk, "identity", identity); err != nil {
 		t.Fatal(err)
 	}
