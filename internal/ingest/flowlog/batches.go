@@ -162,10 +162,10 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 }
 
 // lagsForGood reports whether a slow clock keeps a source in closed windows for longer than it would be awaited.
-// A backlog is as far behind, but its clock is not.
+// A backlog is as far behind, but its clock is not. Windows that parked flows keep open count as closed, or the source would come to hold them.
 func (s *state) lagsForGood(src *source, b *wire.Batch, clock hop.Time) bool {
 	return src.Skew.Slow && s.Version >= version6 && src.State == api.SourceActive && b.Clock < HeldUpClock &&
-		max(src.reached(), clock.Add(time.Duration(b.Clock-zeroOffset))) < s.openFrom().Add(-s.Settings.Silence)
+		max(src.reached(), clock.Add(time.Duration(b.Clock-zeroOffset))) < s.Closed.Add(-s.Settings.Silence)
 }
 
 // reachedBy returns the time up to which a run had reported before a request. No other run's progress speaks for it.

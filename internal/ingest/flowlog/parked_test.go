@@ -84,3 +84,19 @@ func TestAMissingBatchMarksTheWindowsThatParkedFlowsKeptOpen(t *testing.T) {
 	c.pass(int(c.Settings.Silence.Seconds())+1, false)
 	c.wantNotices("flows_lost a 750-780")
 }
+
+func TestASlowClockIsPassedOverThoughParkedFlowsKeepItsWindowsOpen(t *testing.T) {
+	c := amidParking(t)
+	c.pass(1000, false)
+	c.closeTo(2000, 2000)
+	for seq := range uint64(7) {
+		h := stating(batch("slow", 1+seq), c.clock-1200)
+		h.Clock, h.ClockSlow = ClockOffset(1, hop.Time(20*time.Minute)), true
+		c.send(h, saved)
+		c.send(stating(wire.Header{Source: "a"}, c.clock), saved)
+		c.closeAll(60)
+	}
+	if got := c.describe(c.byName["slow"].source).State; got != api.SourceSilent {
+		t.Errorf("it is %s, and so holds finality by its clock's error", got)
+	}
+}
