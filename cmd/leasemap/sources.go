@@ -23,7 +23,8 @@ func newSourcesCommand() *cobra.Command {
 			Short: "Stop the watermarks from waiting for a source",
 			Long: `Stop the watermarks from waiting for a source that is gone for good. Windows then
 become final without whatever it has not sent. Retiring a lease source also ends its
-claims and its until_released leases, so their addresses have no owner from then on.`,
+claims and its until_released leases, and all its leases if it has been silent for the
+pass-over time. Their addresses have no owner from then on.`,
 			Example: "  leasemap sources retire probe-17 --kind flows",
 		}),
 	)
