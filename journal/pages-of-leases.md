@@ -28,9 +28,22 @@ Such a reading can take back a later tenure that the follower already has. So no
 
 Now a later slice has every address with a record in its time, changed or not. That is the same on every replica, and sends less. None of 3,000 histories failed.
 
+## Measured
+
+One run each, on a busy machine, with 20,000 addresses. Each node had 2 GiB for the export, and 1 GiB for the copy.
+
+| Case | Before | After |
+|---|---|---|
+| Export of 3.2 million tenures, by 0.6.0's command | 3 of 3 nodes killed | 812 MiB in 56 s. The node that answered rose from 150 to 232 MiB |
+| A region returns to 1.6 million | 3 of 6 nodes killed | Caught up in 60 s |
+| To 4.8 million | Not run | Caught up in 124 s. No sample of the follower's nodes was over 552 MiB |
+| A follower of 0.6.0, which takes no slices, returns to 0.8 million | Not run | No node dies, but its table fills and the copy stands still. With 0.2 million it catches up in 5 s |
+
+The last row is why bounded pages alone were not enough.
+
 ## What is left
 
-- Before version 9 a copy has no slices, and a page has all the addresses that the follower asks for by name. Release 0.6.0 would drop a slice from the cursor, and would take a missing address as gone.
+- Before version 9 a copy has no slices, and a page has all the addresses that the follower asks for by name. Release 0.6.0 would drop a slice from the cursor, and would take a missing address as gone. A step that began without slices ends without them, so a follower whose table has filled needs more memory.
 - A copy's page has at least one whole address of its slice, and the routes of all services that have changed. Routes are never archived, so the room for leases bounds those.
 - Each slice reads through the later files for its addresses, so the time to catch up grows faster than the backlog.
 - The client still asks a second node for a page that takes over a second. That now costs a node one bounded page.
