@@ -324,7 +324,7 @@ Someone who wrote none of them read each change to an existing test, up to aa926
 | Test | Verdict |
 |---|---|
 | `flowlog`'s tests of clocks | **Weaker, and mended.** With falling seqs, no delayed batch there met the new comparison with an earlier `seq`. A log that doubled the delay in it passed all of that package's tests of clocks. Each queue is now also played with seqs and flows in the order of sending, and that log fails |
-| The floor of the generated fleets | As strict on the seconds that it still counts: 37,694 with the fix and without it, and the same in three runs. Of all seconds, the fix names 68,293 where 68,638 were named. Both tests fail without it |
+| The floor of the generated fleets | As strict on the seconds that it still counts: 37,694 with the fix and without it, and the same in three runs. Of all seconds, the fix names 68,292 where 68,638 were named. Both tests fail without it |
 | The fault test's `failing-listed` | Weaker only for a range that ends past all that any probe has stated or sent, and rightly. It goes by the whole record, so it excuses nothing while probes run |
 | The plant in open windows, and those across regions | As strict. No rule, limit, fault or workload changed |
 | The story of the bot | **Weaker,** as its row says, and the page that it gave up is the known issue undecided-pages. The 120 stories also pass with the old rate of 3, but such a bot can be served more than all others, so other seeds need the new one |
@@ -369,7 +369,28 @@ These follow [a changed rule](retirement.md). All but the last are in `internal/
 | `TestRetiringAPassedOverSourceEndsAllItsLeasesAtItsProgress` | The leases end at 1005 s, the progress, and not at 1000 s |
 | `TestRetiringReleasesPlainLeasesOnlyIfTheSourceAskedForThat` | `RetiredAt` is a nanosecond after a release. The new acquire is dated at it, and not a second later |
 | `TestAPoolEndsNoLeaseAndGivesWayToItsOwnSource` | The pool stays reserved up to the order, and the range owns what follows |
-| `TestAPoolKeepsRangesOffForJustAsLongAsItIsInItsScope` | The source ends before it is retired, since its pool would stay reserved through all later steps |
+| `TestAPoolKeepsRangesOffForJustAsLongAsItIsInItsScope` | **Weaker:** the source ends before it is retired, since its pool would stay reserved through all later steps |
 | The generated fleets of `truth_test.go` | The recomputation has the gaps. The floor leaves their seconds out, and so is 35,160 and not 37,694. The earlier rules name 35,017 of the same seconds |
 | `TestSilentLeaseSourcesLeaveNoWrongEdge` | Its recomputation ends leases at the progress, and has a gap for every retirement |
-| `TestRealProxiesLinesHaveTheRightOutcomeAndBackend` | Its nginx sends the error log to the file by a line of the test's own | [The printed configuration no longer does](bugs/couriers-4.md) | The same outcomes. **Weaker** in that the printed configuration no longer shows broken replies |
+
+Someone who wrote none of these accepted all six, and measured the floor again: 35,017 of 45,569 seconds before, and 35,160 after.
+The exclusion now takes from the cluster which sources are gone, so only that floor would catch a cluster that calls them gone too early.
+
+## The second reading of the changes for 0.6.1
+
+Three testers read these, none of whom wrote the change. None was rejected.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The fault test's `notices` | As above | **Weaker, with reason.** It excused none of 47 batches in three runs. A planted cluster that believes only `clock_slow` was caught in 1 run of 2, and by the old test in 1 of 1. The miss is unexplained |
+| The fault test's `outage-true` | An outage is also true if the victims that a planted fault harmed beat the odds by themselves | **Narrowly weaker,** and a correction. 10 failures in 31 calls of the harmed victims had been diluted to 13 in 123, and called no fault. An outage with no planted harm is judged as before |
+| `k-26/open`, `hulls-3/claims`, `hulls-3/ports` | As above | **Weaker, with reason.** The needless notice that the first met has no script |
+| `edges` in `test/e2e`, the second slow spell, the wait for a final outage, `fuzz`, `short_faults` | As above | As strict, or stricter |
+| `TestRealProxiesLinesHaveTheRightOutcomeAndBackend` | Its nginx sends the error log to the file by a line of the test's own, since [the printed configuration no longer does](bugs/couriers-4.md) | **Weaker, with reason.** No test has the real nginx break a reply through a container's streams |
+| `TestRulesOutlastAFirewallReload` | Replaced, since the probe's rules now leave with a flush and are put back ([sniffs-1](bugs/sniffs-1.md)) | **Weaker, with reason** |
+| The test of a log reader's stop | Follows [tails-4](bugs/tails-4.md) | As strict. No test sends a real SIGTERM to a reader without `--last` |
+| `TestAnOrderWithoutATicket…` | Follows [wardens-1](bugs/wardens-1.md), which reopened backup-11 | **Weaker, with reason** |
+| The model of the join, and `flowlog`'s tests | Follow the new rules | As strict. Nothing in `flowlog` fails if its version 8 begins before finalizing |
+| `rolling_test.go` | Also rolls from the last release | As strict |
+
+After that reading, `TestANodeAmongAnotherReleaseSaysSoAndCanGoBack` came to name its store's version, 7, where it took one from the newest. It is the value that the test had in 0.6.0.
