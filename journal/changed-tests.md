@@ -324,7 +324,7 @@ Someone who wrote none of them read each change to an existing test, up to aa926
 | Test | Verdict |
 |---|---|
 | `flowlog`'s tests of clocks | **Weaker, and mended.** With falling seqs, no delayed batch there met the new comparison with an earlier `seq`. A log that doubled the delay in it passed all of that package's tests of clocks. Each queue is now also played with seqs and flows in the order of sending, and that log fails |
-| The floor of the generated fleets | As strict on the seconds that it still counts: 37,694 with the fix and without it, and the same in three runs. Of all seconds, the fix names 68,292 where 68,638 were named. Both tests fail without it |
+| The floor of the generated fleets | As strict on the seconds that it still counts: 37,694 with the fix and without it, and the same in three runs. Of all seconds, the fix names 68,293 where 68,638 were named. Both tests fail without it |
 | The fault test's `failing-listed` | Weaker only for a range that ends past all that any probe has stated or sent, and rightly. It goes by the whole record, so it excuses nothing while probes run |
 | The plant in open windows, and those across regions | As strict. No rule, limit, fault or workload changed |
 | The story of the bot | **Weaker,** as its row says, and the page that it gave up is the known issue undecided-pages. The 120 stories also pass with the old rate of 3, but such a bot can be served more than all others, so other seeds need the new one |

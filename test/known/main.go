@@ -32,6 +32,8 @@ const (
 	scriptsDir = "test/known"
 	// Each job has its own ports, which lie below those that the kernel hands out.
 	portsPerJob, lastPort = 500, 32767
+	// largeJobs is how many run at once of the scripts that take up to 10 GB each.
+	largeJobs = 2
 	// cleanUp is how long a script gets to stop its programs once it is interrupted.
 	cleanUp = 20 * time.Second
 )
@@ -125,12 +127,13 @@ func build(dir string) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	agent := filepath.Join(dir, "leasemap-agent")
-	if out, err := exec.Command("go", "build", "-C", "agent", "-o", agent, "./cmd/leasemap-agent").CombinedOutput(); err != nil {
-		return nil, fmt.Errorf("build the agent: %w\n%s", err, out)
+	if out, err := exec.Command("go", "build", "-o", dir, "./agent/cmd/...").CombinedOutput(); err != nil {
+		return nil, fmt.Errorf("build the agents: %w\n%s", err, out)
 	}
 	root, err := os.Getwd()
-	return []string{"LEASEMAP=" + program, "LEASEMAP_AGENT=" + agent, "SRC=" + root, "PYTHONDONTWRITEBYTECODE=1"}, err
+	return []string{
+		"LEASEMAP=" + program, "LEASEMAP_AGENT=" + program + "-agent", "LEASEMAP_BACKUP=" + program + "-backup", "SRC=" + root, "PYTHONDONTWRITEBYTECODE=1",
+	}, err
 }
 
 // buildOldRelease is as build, for the scripts that upgrade from release 0.5.0. It needs the repository's history.
@@ -169,6 +172,9 @@ func run() error {
 	}
 	defer os.RemoveAll(dir)
 	r := runner{dir: scriptsDir, timeout: *timeout, fixed: *fixed}
+	if err := os.Chmod(dir, 0o755); err != nil { // Some scripts run a program as another user.
+		return err
+	}
 	if r.env, err = build(dir); err != nil {
 		return err
 	}
@@ -182,7 +188,10 @@ func run() error {
 	if *limit > 0 {
 		r.until = time.Now().Add(*limit)
 	}
-	counts := r.runAll(scripts, max(1, min(*jobs, (lastPort-*port)/portsPerJob)), *port, *verbose)
+	counts := r.runAll(slices.DeleteFunc(slices.Clone(scripts), script.isLarge), max(1, min(*jobs, (lastPort-*port)/portsPerJob)), *port, *verbose)
+	for v, n := range r.runAll(slices.DeleteFunc(slices.Clone(scripts), func(s script) bool { return !s.isLarge() }), min(*jobs, largeJobs), *port, *verbose) {
+		counts[v] += n
+	}
 	fmt.Printf("Of %d scripts, %d showed their bug, %d did not, %d could not tell, and %d had no time.\n",
 		len(scripts), counts[shown], counts[hidden], counts[broken], len(scripts)-counts[shown]-counts[hidden]-counts[broken])
 	if *fixed && counts[hidden] < len(scripts) {

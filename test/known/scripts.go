@@ -24,6 +24,8 @@ func (s script) bug() string {
 	return id
 }
 
+func (s script) isLarge() bool { return s.command[0] == "LARGE=1" }
+
 func allScripts() []script { return parse(scriptList) }
 
 func parse(list string) (all []script) {

@@ -1,0 +1,169 @@
+"""vistas-3: a failing row's recent counts depend on which service is asked about.
+Takes $LEASEMAP, and the ports from $PORT to $PORT+12. CONTROL=1 leaves the trigger out. Exits 1 if the bug shows, 0 if not, 2 if the harness failed."""
+
+import atexit
+import json
+import os
+import shutil
+import signal
+import subprocess as sp
+import sys
+import tempfile
+import time
+import traceback
+import urllib.error
+import urllib.request as rq
+from datetime import datetime, timezone
+
+
+def broke(*e):
+    traceback.print_exception(*e)
+    stop()
+    os._exit(2)
+
+
+def stop():
+    for p in procs:
+        p.kill()
+        p.wait()
+    if DIR:
+        shutil.rmtree(DIR, ignore_errors=True)
+
+
+procs, DIR, sys.excepthook = [], None, broke
+BIN, PORT, CONTROL = os.environ["LEASEMAP"], int(os.environ["PORT"]), os.environ.get("CONTROL") == "1"
+DIR, opener = tempfile.mkdtemp(prefix="leasemap-"), rq.build_opener(rq.ProxyHandler({}))
+atexit.register(stop)
+signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+
+
+def at(i):
+    return f"127.0.0.1:{PORT + i}"
+
+
+def iso(t):
+    return datetime.fromtimestamp(t, timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def span(a, b):
+    return f"from={iso(a)}&to={iso(b)}"
+
+
+def call(path, body=None, node=0):
+    for _ in range(300):
+        try:
+            return json.load(opener.open(f"http://{at(node)}{path}", body and json.dumps(body).encode(), 10))
+        except urllib.error.HTTPError as e:
+            if e.code not in (429, 503):
+                raise RuntimeError(f"{path}: {e.code} {e.read()}")
+        except OSError:
+            pass
+        time.sleep(0.2)
+    raise TimeoutError(path)
+
+
+def wait(test, what):
+    for _ in range(400):
+        if r := test():
+            return r
+        time.sleep(0.3)
+    raise TimeoutError(what)
+
+
+def acquire(t, address, service, **more):
+    return {"kind": "acquire", "time": iso(t), "address": address, "service": service, "workload": service + "-1", **more}
+
+
+def flow(t, src, dst, port=80, failed=False):
+    return {"time": iso(t), "src": f"{src}:40000", "dst": f"{dst}:{port}", "failed": failed}
+
+
+def route(t, service, backend):
+    return {"kind": "route", "time": iso(t), "service": service, "port": 80, **({"backend": backend, "backend_port": 80} if backend else {})}
+
+
+def ticks(seconds, each=4):
+    return [(s, k, T + s + k / each) for s in range(seconds) for k in range(each)]
+
+
+def rows(question, a, b, caller):
+    return [f for f in call(f"/v1/{question}&{span(T + a, T + b)}")["failing"] if f["caller"] == caller]
+
+
+def play(events, flows, end):
+    """Sends old leases and flows, and waits until they are final and judged."""
+    call("/v1/leases", {"source": "scheduler", "events": events, "complete_before": iso(T)})
+    call("/v1/flows", {"source": "probe", "run": "r", "seq": 1, "flows": flows, "complete_before": iso(end)})
+    call("/v1/leases", {"source": "scheduler", "events": [], "complete_before": iso(end)})
+
+    def done():
+        a = call("/v1/outages?" + span(T, end))
+        return not a["stale"] and all(w["state"] == "final" for w in a["windows"])
+
+    wait(done, "finality")
+    time.sleep(6)
+
+
+for i in range(3):
+    procs.append(
+        sp.Popen(
+            [
+                BIN,
+                "serve",
+                "--data",
+                f"{DIR}/{i}",
+                "--name",
+                f"n{i}",
+                "--listen",
+                at(i),
+                "--peer-listen",
+                at(10 + i),
+                "--peers",
+                ",".join(at(10 + j) for j in range(3)),
+                "--close-delay",
+                "2s",
+                "--outage-pause",
+                "2s",
+                "--disk-budget",
+                "50000000",
+            ],
+            stderr=sp.DEVNULL,
+            env={**os.environ, "GOMAXPROCS": "2"},
+        )
+    )
+sp.run([BIN, "init", "--to", ",".join(map(at, range(3)))], check=True, capture_output=True, timeout=120)
+wait(lambda: call("/v1/status").get("healthy"), "health")
+T = int(time.time()) // 10 * 10 - 400
+if 0 < -T % 3600 <= 400:
+    T -= 410  # Keeps all within one hour.
+
+WEB, VIP, DB, SHOP, PX, API, OTHER = (f"10.0.0.{i}" for i in range(1, 8))
+flows = [] if CONTROL else [flow(T + 135, PX, OTHER)]  # One call to a second service: this window's edges end at the proxy.
+for s, k, t in ticks(200):
+    rejected = 100 <= s < 160 and (k == 0 or CONTROL)  # A quarter of web's calls are rejected at the front.
+    flows += [flow(t, WEB, VIP if rejected else DB, failed=rejected), flow(t, SHOP, PX), flow(t, PX, API, failed=100 <= s < 160 and k == 0)]
+play(
+    [
+        acquire(T, WEB, "web"),
+        acquire(T, VIP, "db-vip", role="front"),
+        acquire(T, DB, "db"),
+        route(T, "db-vip", "db"),
+        acquire(T, SHOP, "shop"),
+        acquire(T, PX, "px", role="proxy"),
+        acquire(T, API, "api"),
+        acquire(T, OTHER, "other"),
+    ],
+    flows,
+    T + 200,
+)
+bad = False
+for caller, callee in ("web", "db-vip"), ("px", "px"):
+    seen = set()
+    for question in "edges?limit=0", f"edges?callee={callee}", f"blast?service={callee}":
+        (f,) = rows(question, 130, 140, caller)
+        seen.add((f["recent_failed"], f["recent_flows"]))
+        print(f"{question}: {caller} > {f['callee']}: {f['recent_failed']} of {f['recent_flows']} recent flows failed")
+    bad |= len(seen) > 1
+shows = bool(bad)
+print("BUG: as above" if shows else "OK: the bug did not show")
+sys.exit(shows)
