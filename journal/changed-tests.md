@@ -383,7 +383,7 @@ Three testers read these, none of whom wrote the change. None was rejected.
 | Test | Change | Verdict |
 |---|---|---|
 | The fault test's `notices` | As above | **Weaker, with reason.** It excused none of 47 batches in three runs. A planted cluster that believes only `clock_slow` was caught in 1 run of 2, and by the old test in 1 of 1. The miss is unexplained |
-| The fault test's `outage-true` | An outage is also true if the victims that a planted fault harmed beat the odds by themselves | **Narrowly weaker,** and a correction. 10 failures in 31 calls of the harmed victims had been diluted to 13 in 123, and called no fault. An outage with no planted harm is judged as before |
+| The fault test's `outage-true` | An outage is also true if the victims that a planted fault harmed beat the odds by themselves | **Narrowly weaker,** and a correction. 10 failures in 31 calls of the harmed victims had been diluted to 13 in 123, and called no fault. An outage with no planted harm is judged as before. The reader asked that a path be weighed once, as it now is, and for a test of both sides, which is still missing |
 | `k-26/open`, `hulls-3/claims`, `hulls-3/ports` | As above | **Weaker, with reason.** The needless notice that the first met has no script |
 | `edges` in `test/e2e`, the second slow spell, the wait for a final outage, `fuzz`, `short_faults` | As above | As strict, or stricter |
 | `TestRealProxiesLinesHaveTheRightOutcomeAndBackend` | Its nginx sends the error log to the file by a line of the test's own, since [the printed configuration no longer does](bugs/couriers-4.md) | **Weaker, with reason.** No test has the real nginx break a reply through a container's streams |

@@ -185,6 +185,7 @@ func (c *checker) checkEnded(a answer, o *outage) {
 	var first, last time.Time
 	// A fault's victims may be joined by others whose failures are chance, so those that it harmed are also weighed alone.
 	var theirs, harmed toll
+	weighed := map[callerPath]bool{} // A caller may be a victim more than once.
 	for _, v := range o.Victims {
 		w := v.way(o.Service)
 		if v.Failed == nil {
@@ -197,8 +198,8 @@ func (c *checker) checkEnded(a answer, o *outage) {
 			continue
 		}
 		first, last = earlier(cmp.Or(first, from), from), later(last, to)
-		if v.Failed != nil && v.way(o.Service) == w {
-			harmed = harmed.plus(c.tollOf(w, o.Since, o.Until))
+		if v.Failed != nil && v.way(o.Service) == w && !weighed[w] {
+			harmed, weighed[w] = harmed.plus(c.tollOf(w, o.Since, o.Until)), true
 		}
 		if from, to = c.harmedSpan(w, v.Since, v.Until); c.tollOf(w, v.Since, v.Until).harmed < enoughHarmed {
 			continue
