@@ -394,3 +394,10 @@ Three testers read these, none of whom wrote the change. None was rejected.
 | `rolling_test.go` | Also rolls from the last release | As strict |
 
 After that reading, `TestANodeAmongAnotherReleaseSaysSoAndCanGoBack` came to name its store's version, 7, where it took one from the newest. It is the value that the test had in 0.6.0.
+
+## After a second test of access logs
+
+| Test | Change | Why | Now |
+|---|---|---|---|
+| `TestNginxsErrorLogGivesNoRequestAndLosesNone` | A whole request's line on standard error is an error, and no remark | [Its loss is reported](bugs/ledges-4.md) | It still gives no request |
+| `TestNginxBlamesTheServerThatMadeTheStatus` | A reset while the client is behind is interrupted, and no error | [The reply may have been whole](bugs/ledges-5.md) | **Weaker** in that a true break by a reset only warns |

@@ -151,6 +151,7 @@ Hints and samples use flows only.
 | Envoy, Istio | A good status with a flag for a failure, such as `UH`, `UF`, `UT` or `UC`. That is how a failed gRPC call is logged | A request that was rate-limited (`RL`) |
 
 - Traefik's line for a reply that broke off after a good status is the same whether the client left or the backend died. It is no error, and answers that have it warn with `replies_interrupted`.
+- So it is with a read that nginx logs as failed, since [the reply may have been whole](bugs/ledges-5.md).
 - A WebSocket that was opened is no error, however it ended.
 - No default format shows a gRPC error that the backend itself returned. The printed formats of nginx and Envoy do, and so does a member `grpc_status` in Envoy's JSON. The codes that count are 2, 4 and 12 to 15.
 - The default format of ingress-nginx doesn't show a rate limit. Set its `limit-req-status-code` and `limit-conn-status-code` to 429.

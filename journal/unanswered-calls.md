@@ -10,6 +10,7 @@ A call with no answer shows nothing of who holds the address. Only the leases ca
 
 A record of an unanswered call has the time at which its address last answered. The join gives it to a callee only if the address has had one owner since.
 For a request only a second owner is a change of hands. A time with no owner, or over an hour before, is no evidence of one. At first it was, which blamed gateways and sound services ([couriers-1](bugs/couriers-1.md), [-2](bugs/couriers-2.md) and [-13](bugs/couriers-13.md)).
+A vacant address is its last answerer's only for a line that names an upstream ([ledges-1](bugs/ledges-1.md)).
 A request otherwise has no backend, and so goes to its upstream's service. A connection otherwise gives nothing, since a pod that is gone leaves such connections behind at every deploy.
 
 Requests already had owners over a span, with their own index, `Reach` and parking. So a stalled connection travels as a request, and the path of flows is untouched.

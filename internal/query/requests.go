@@ -408,7 +408,7 @@ func (w *warnings) ofInterrupted(r *reading) {
 		}
 	}
 	if slices.Sort(callees); replies > 0 {
-		w.add(api.WarnInterrupted, "%d replies broke off after a good status, among them those of %s. Their proxy's log is the same whether the client left or the backend died, so they may be errors.",
+		w.add(api.WarnInterrupted, "%d replies broke off after a good status, among them those of %s. Their proxy's log does not show whether the backend failed, so they may be errors.",
 			replies, strings.Join(head(slices.Compact(callees), namedSources), ", "))
 	}
 }

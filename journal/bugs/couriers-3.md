@@ -6,8 +6,8 @@
 
 **Cause.** The reader took the client's status for the backend's. And a line with nginx's own error page names no upstream, so it had no last answer.
 
-**Fix.** `$upstream_status` says whether the backend answered. A line with no upstream goes by the address's last answer for any, which doubles the answers that are kept.
+**Fix.** `$upstream_status` says whether the backend answered. A line with no upstream goes by the last answer for any at that address and [port](ledges-2.md), which doubles the answers that are kept.
 
-**What stays.** If such a line's address has changed hands, its error stays on the gateway, also if the new tenant was meant and is dead from its first call. The line can't tell the two apart. The last answer's upstream was not filled in, since an import knows a request by its upstream.
+**What stays.** If such a line's address has changed hands, its error stays on the gateway, also if the new tenant was meant, has the same port and is dead from its first call. The line can't tell the two apart. The last answer's upstream was not filled in, since an import knows a request by its upstream.
 
 **Test.** `TestOnlyABackendsOwnReplyIsItsAnswerAndTheLatestStands`.

@@ -15,7 +15,7 @@ A container's log has had both since before 0.6.0, with the same hole.
 | The error log as a second file | It takes a new flag, and an order between two files. Its lines could still be forged |
 | Standard error gives requests until standard output has had one | The first message of a log could still be forged |
 
-**Cost.** Outside a container, logs-broken-reply is open as in 0.6.0. A container that sends its access log to standard error must send it to standard output, and the reader warns of that.
+**Cost.** Outside a container, logs-broken-reply is open as in 0.6.0. A container that sends its access log to standard error must send it to standard output, and the reader [stops or reports the loss](ledges-4.md) until it does.
 
 **What stays.** If a container's nginx serves files, a client can still forge the message of a reply that broke off. That fails a real request to the backend that it names, and makes no request or edge. A client can as well fail its own by leaving early.
 

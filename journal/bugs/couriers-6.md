@@ -6,7 +6,7 @@
 
 **Cause.** nginx cuts an error off at 2,048 bytes, before its backend. And it has such a reset as `recv() failed … while sending to client`.
 
-**Fix.** An error that was cut off goes by its connection. A failed read at the level `error` is a break, since a client's own is at `info`.
+**Fix.** An error that was cut off goes by its connection. A failed read at the level `error` is a break that [only warns](ledges-5.md), since a client's own is at `info`.
 
 **What stays.** The default format of ingress-nginx has no connection, so there an error that was cut off is still missed. Going by the client alone would fail other backends' requests. The error log is read [only in a container](couriers-4.md).
 

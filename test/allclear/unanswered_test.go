@@ -67,7 +67,7 @@ func TestAnUnansweredCallIsNeverChargedToTheNextTenant(t *testing.T) {
 	}
 }
 
-// The address of the last story goes to mail, so its error has no backend.
+// The address of the last story goes to mail, so its error has no backend. A line with no upstream may be for any tenant of a released address.
 func TestADeadBackendKeepsItsErrorsUntilAnotherHasItsAddress(t *testing.T) {
 	slowtest.SkipIfShort(t)
 	const web, ingress, checkout, first = 0, 1, 2, 3
@@ -90,13 +90,14 @@ func TestADeadBackendKeepsItsErrorsUntilAnotherHasItsAddress(t *testing.T) {
 	for i, s := range stories {
 		h.logLine(api.Request{Src: at(web), Dst: at(ingress), Backend: at(first + i), Upstream: fmt.Sprint("shop", i), Status: 502, SilentSeconds: s.silent})
 	}
+	h.logLine(api.Request{Src: at(web), Dst: at(ingress), Backend: at(first + 2), Status: 502, SilentSeconds: 15})
 	h.Run(4 * time.Minute)
 
 	a, got := h.edges(query.Filter{Range: query.Range{From: start, To: start.Add(time.Minute)}}), map[string]int64{}
 	for _, e := range a.Edges {
 		got[e.Callee] += e.Errors
 	}
-	want := map[string]int64{"checkout": 0, "answered-before-any-lease": 1, "silent-for-a-day": 1, "released": 1, "ingress": 1}
+	want := map[string]int64{"checkout": 0, "answered-before-any-lease": 1, "silent-for-a-day": 1, "released": 1, "ingress": 1, api.Unattributed: 1}
 	if !maps.Equal(got, want) || !a.IsFinal() {
 		t.Errorf("the errors are %v, want %v", got, want)
 	}

@@ -353,6 +353,26 @@ func TestFormatThatLacksAFieldIsRefusedWithItsRemedy(t *testing.T) {
 	}
 }
 
+func TestAnAccessLogOnStandardErrorIsRefusedOrReported(t *testing.T) {
+	const combined = `10.0.0.7 - - [08/Jan/2027:07:42:01 +0000] "GET / HTTP/1.1" 200 2 "-" "curl"` + "\n"
+	for _, line := range []string{newScene(t).line(), combined} {
+		s := newScene(t)
+		s.append("T stderr F " + line)
+		if err := s.tryStep(); err == nil || !strings.Contains(err.Error(), "send the access log to standard output") {
+			t.Errorf("%s gives %v", line, err)
+		}
+	}
+
+	s := newScene(t)
+	s.step()
+	s.append("T stderr F " + combined)
+	s.step()
+	s.append("T stdout F " + s.line())
+	s.want(1, false)
+	s.append("T stderr F " + s.line())
+	s.want(1, true)
+}
+
 // add writes lines to another log in the scene's directory.
 func (s *scene) add(name, text string) {
 	out, err := os.OpenFile(filepath.Join(filepath.Dir(s.path), name), os.O_APPEND|os.O_CREATE|os.O_WRONLY, 0o600)

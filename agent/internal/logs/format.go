@@ -33,6 +33,9 @@ type log struct {
 
 // judge takes what a line shows of the log's format.
 func (l *log) judge(f *file, line string, counts bool, err error) {
+	if err == nil && l.lack == nil && l.OnStandardError() {
+		err = accesslog.ErrStandardError
+	}
 	if counts {
 		l.proven, l.lack = true, nil
 	} else if !l.proven && accesslog.IsLack(err) {
@@ -96,6 +99,9 @@ func (f *follower) checkFormats() (lack error) {
 	}
 	if lack != nil && f.seq == 0 {
 		return fmt.Errorf("%w\nIf you have done that, let one request through first", lack)
+	}
+	if errors.Is(lack, accesslog.ErrStandardError) {
+		return nil // A client can write there before its request's own line comes.
 	}
 	return lack
 }

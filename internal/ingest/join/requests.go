@@ -215,7 +215,7 @@ func (o *owners) resolveThrough(found *parties, spare []flow, requests []request
 }
 
 // ownerOfEnd returns who owned an end that has been looked up all through a request, or nobody. A backend that did not answer
-// belongs to whoever had it when it last did.
+// belongs to whoever had it when it last did, unless no upstream shows that the same one was meant.
 //
 // Invariant: only a second owner is a change of hands. A time with no owner, or too long ago to check, is no evidence of one.
 func (o *owners) ownerOfEnd(w endWord, wide wideAddresses, r *request, e int, v version) hop.Party {
@@ -234,7 +234,7 @@ func (o *owners) ownerOfEnd(w endWord, wide wideAddresses, r *request, e int, v 
 			return changedHands
 		}
 	}
-	if answerer == 0 || r.silence == forgotten {
+	if answerer == 0 || r.silence == forgotten || r.upstream == 0 {
 		return o.soleOwner(w, wide, r.from, r.last, v)
 	}
 	return answerer

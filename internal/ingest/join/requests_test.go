@@ -108,7 +108,7 @@ func (m *model) backendOf(scope api.Scope, r wire.Request) (_ hop.Party, changed
 			seen[m.owner(a, v, e.From).Party] = true
 		}
 	}
-	if first == 0 || !knownThen {
+	if first == 0 || !knownThen || r.Upstream == 0 {
 		first = plain
 	}
 	return first, len(seen) > 2

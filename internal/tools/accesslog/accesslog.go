@@ -68,6 +68,9 @@ var (
 	// ErrNoMiddlebox says that a line needs [Parser.Middlebox].
 	ErrNoMiddlebox = errors.New("the line does not give the proxy's own address; give that with --address")
 
+	// ErrStandardError says that a container's nginx has a request's line on standard error.
+	ErrStandardError = errors.New("nginx's standard error gives no requests, since a client can write there; send the access log to standard output")
+
 	// errOther is for a line that no reader knows.
 	errOther = errors.New("another kind of line")
 )
@@ -75,7 +78,7 @@ var (
 // IsLack reports whether a line's error is one that all lines of its format have.
 func IsLack(err error) bool {
 	_, lacks := errors.AsType[*LackError](err)
-	return lacks || errors.Is(err, ErrNoMiddlebox)
+	return lacks || errors.Is(err, ErrNoMiddlebox) || errors.Is(err, ErrStandardError)
 }
 
 // An entry is a request as its line gives it. Middlebox and backend may be invalid.

@@ -68,10 +68,14 @@ const (
 	maxDisorder = 60
 )
 
-func answererOf(upstream uint32, backend wire.Addr) uint64 {
-	key := binary.LittleEndian.AppendUint32(make([]byte, 0, 20), upstream)
-	for _, word := range backend {
+// answererOf takes the port in place of a missing upstream, since that is all that may tell two tenants of an address apart.
+func answererOf(upstream uint32, r *wire.Request) uint64 {
+	key := binary.LittleEndian.AppendUint32(make([]byte, 0, 22), upstream)
+	for _, word := range r.Backend {
 		key = binary.LittleEndian.AppendUint32(key, word)
+	}
+	if upstream == anyUpstream {
+		key = binary.LittleEndian.AppendUint16(key, r.BackendPort)
 	}
 	return xxhash.Sum64(key)
 }
@@ -84,14 +88,14 @@ func (a *Answers) silence(r *wire.Request, unanswered bool) uint32 {
 	began, ended := startOf(r), r.Time/int64(time.Second)
 	if r.Status != noReply && !isGateways(int64(r.Status)) && !unanswered {
 		for _, upstream := range [...]uint32{r.Upstream, anyUpstream} {
-			answerer := answererOf(upstream, r.Backend)
+			answerer := answererOf(upstream, r)
 			if last := a.last[answerer]; last < began || last > ended+maxDisorder {
 				a.note(answerer, began)
 			}
 		}
-	} else if last, has := a.last[answererOf(r.Upstream, r.Backend)]; has && last <= began {
+	} else if last, has := a.last[answererOf(r.Upstream, r)]; has && last <= began {
 		return silentSeconds(last, began)
-	} else if a.Deferred {
+	} else if a.Deferred && !has {
 		return deferred
 	}
 	return 0
@@ -121,9 +125,10 @@ func (l LastAnswers) Settle(r *wire.Request) {
 	if r.SilentSeconds != deferred {
 		return
 	}
-	seconds, began := l[answererOf(r.Upstream, r.Backend)], startOf(r)
+	seconds, began := l[answererOf(r.Upstream, r)], startOf(r)
 	r.SilentSeconds = 0
-	if later, _ := slices.BinarySearch(seconds, began+1); later > 0 {
+	later, _ := slices.BinarySearch(seconds, began+1)
+	if answeredSince := later < len(seconds) && seconds[later] < r.Time/int64(time.Second); later > 0 && !answeredSince {
 		r.SilentSeconds = silentSeconds(seconds[later-1], began)
 	}
 }

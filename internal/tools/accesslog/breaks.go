@@ -36,6 +36,8 @@ type replyBreak struct {
 	Backend    netip.AddrPort `json:"backend"`
 	// Late says that its connection's request may have been read already.
 	Late bool `json:"late,omitempty"`
+	// Unsure says that a read failed, as it also may after a whole reply.
+	Unsure bool `json:"unsure,omitempty"`
 	// Until is set by the next request, since an error's time has no zone.
 	Until time.Time `json:"until,omitzero"`
 	// earlier is the number of a request that has been read and may be its own, or 0.
@@ -62,8 +64,12 @@ type served struct {
 	number int
 }
 
+const failedRead = `(?:recv|readv|SSL_read)\(\) failed`
+
+var isFailedRead = regexp.MustCompile(`^(?:\S+ ){5}` + failedRead)
+
 // breakLine has no text of a client's before the backend but the request line, in which nginx allows no further space.
-var breakLine = regexp.MustCompile(`^\S+ \S+ \[error\] \S+ (\*\d+) (?:[^"]* while reading upstream|(?:upstream|(?:recv|readv|SSL_read)\(\) failed) [^"]* while sending to client), ` +
+var breakLine = regexp.MustCompile(`^\S+ \S+ \[error\] \S+ (\*\d+) (?:[^"]* while reading upstream|(?:upstream|` + failedRead + `) [^"]* while sending to client), ` +
 	`client: ([^,]+),(?:.*?, upstream: "\w+://([^/"]+)[/"])?`)
 
 // noteBreak reports whether a line tells of one.
@@ -77,7 +83,7 @@ func (p *Parser) noteBreak(line string) bool {
 	}
 	client, _ := parseAddress(m[2])
 	if backend, ok := parseAddress(m[3]); ok || m[3] == "" && len(line) >= cutOff {
-		b, connection := replyBreak{Connection: strings.Clone(m[1]), Client: client.Addr(), Backend: backend}, xxhash.Sum64String(m[1])
+		b, connection := replyBreak{Connection: strings.Clone(m[1]), Client: client.Addr(), Backend: backend, Unsure: isFailedRead.MatchString(line)}, xxhash.Sum64String(m[1])
 		if i := slices.IndexFunc(p.served, func(s served) bool { return s.connection == connection }); i >= 0 {
 			b.Client, b.Late = p.served[i].client, true // The error's own client may be a forwarded one.
 		}
@@ -97,7 +103,7 @@ func (p *Parser) noteBreak(line string) bool {
 	return true
 }
 
-// takeBreak fails a request that has one. The list is replaced and never changed, since checkpoints share it.
+// takeBreak fails a request that has one, or marks it as interrupted. The list is replaced and never changed, since checkpoints share it.
 func (p *Parser) takeBreak(e *entry) {
 	var rest []replyBreak
 	found, good := false, broken(e.status) != e.status
@@ -108,7 +114,11 @@ func (p *Parser) takeBreak(e *entry) {
 		switch over := e.end.After(b.Until); {
 		case over && b.earlier == 0:
 		case !over && !found && b.mayBeOf(e.backend, b.Connection == e.connection) && (b.Connection == e.connection || (e.connection == "" || b.Late && b.earlier == 0 && good) && b.Client == e.clientInErrors()):
-			e.status, found = broken(e.status), true
+			if found = true; b.Unsure {
+				e.interrupted = good
+			} else {
+				e.status = broken(e.status)
+			}
 		default:
 			rest = append(rest, b)
 		}
@@ -141,7 +151,11 @@ func (p *Parser) Amend(unsent []wire.Request) (err error) {
 	for _, b := range p.Breaks {
 		i := len(unsent) - 1 - (p.returned - b.earlier)
 		if b.earlier != 0 && i >= 0 {
-			unsent[i].Status = noReply
+			if b.Unsure {
+				unsent[i].Interrupted = true
+			} else {
+				unsent[i].Status = noReply
+			}
 			if at := slices.IndexFunc(p.served, func(s served) bool { return s.number == b.earlier }); at >= 0 {
 				p.served[at].number = 0
 			}

@@ -25,8 +25,12 @@ func startsError(line string) bool {
 // nginxStandardError says why a line of a container's standard error is no request.
 //
 // Invariant: none is. The error log goes there, and has a client's path unescaped, so a client can write whole lines.
-func (p *Parser) nginxStandardError(line string) remark {
+// A whole one may as well be a true request, so its loss is reported.
+func (p *Parser) nginxStandardError(line string) error {
 	_, err := p.entry(line)
+	if err == nil {
+		return ErrStandardError
+	}
 	if why, known := errors.AsType[remark](err); known {
 		return why
 	}

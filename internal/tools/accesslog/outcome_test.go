@@ -46,6 +46,9 @@ func tell(format Format, lines []string) string {
 			told += " for " + upstreams[i]
 		}
 	}
+	if r.Interrupted && format == "nginx" {
+		told += " interrupted"
+	}
 	return told
 }
 
@@ -103,7 +106,10 @@ func TestNginxBlamesTheServerThatMadeTheStatus(t *testing.T) {
 		when("a break that is cut in its backend", "web > ingress > checkout failed for pool", cutBefore("1:9000"), onNine),
 		when("a break that is cut short, on another connection", "web > ingress > checkout", cutBefore("upstream: "), strings.Replace(onNine, "*9", "*4", 1)),
 		when("a short error with no backend", "web > ingress > checkout", strings.Split(died, ", upstream: ")[0], onNine),
-		when("a reset while the client is behind", "web > ingress > checkout failed for pool", reset, onNine),
+		when("a reset while the client is behind", "web > ingress > checkout interrupted", reset, onNine),
+		when("a reset while it reads", "web > ingress > checkout interrupted", broke("error", "readv() failed (104: Connection reset by peer)"), onNine),
+		when("a reset after an error", "web > ingress > checkout failed for pool", reset, strings.ReplaceAll(onNine, "200", "500")),
+		when("a timeout while it reads", "web > ingress > checkout failed for pool", broke("error", "upstream timed out (110: Connection timed out)"), onNine),
 		when("a client's own reset", "web > ingress > checkout", strings.Replace(reset, "[error]", "[info]", 1), onNine),
 		when("a break behind a balancer", "web > ingress > checkout failed", strings.Replace(died, "10.1.0.11", "192.0.2.1", 1), balanced("")),
 		when("a break of a connection in JSON", "web > ingress > checkout failed", strings.Replace(died, "10.1.0.11", "192.0.2.2", 1), balanced(`,"connection":9`)),
@@ -142,9 +148,9 @@ func TestNginxsErrorLogGivesNoRequestAndLosesNone(t *testing.T) {
 	const counted = "web > ingress > checkout failed for pool"
 	check(t, "nginx",
 		when("a Referer", leftOut(noRequest), `2027/01/09 13:00:01 [error] 8#8: *9 open() "/none" failed`+about+`, referrer: "`+request),
-		when("a line in a path", leftOut(onStandardError), "T stderr F "+request),
-		when("an object in a path", leftOut(onStandardError), "T stderr F "+object),
-		when("a line in a path, under Docker", leftOut(onStandardError), fmt.Sprintf(`{"log":%q,"stream":"stderr"}`, request+"\n")),
+		when("a line in a path", "lacks", "T stderr F "+request),
+		when("an object in a path", "lacks", "T stderr F "+object),
+		when("a line in a path, under Docker", "lacks", fmt.Sprintf(`{"log":%q,"stream":"stderr"}`, request+"\n")),
 		when("a line in a path that lacks fields", leftOut(onStandardError), `T stderr F {"status":500}`),
 		when("the end of a stack trace", leftOut(noRequest), `#1 {main}" while reading response header from upstream`+about),
 		when("a trace's end in a container", leftOut(noRequest), `T stderr F #1 {main}" while reading upstream`+about),
@@ -305,6 +311,8 @@ func TestOnlyABackendsOwnReplyIsItsAnswerAndTheLatestStands(t *testing.T) {
 		"an error after that":       {[]string{line(20, "0", "200 pool 10.1.0.21:9000 | 502"), line(30, "0", dead)}, 21},
 		"a retry that is answered":  {[]string{line(20, "0", "200 pool 10.1.0.25:80, 10.1.0.21:9000 | 502, 200"), line(30, "0", dead)}, 11},
 		"another upstream's server": {[]string{line(30, "0", "502 other 10.1.0.21:9000 | 502")}, 0},
+		"a page for another port":   {[]string{line(30, "0", "502 - 10.1.0.21:9001 | 502")}, 0},
+		"an answer at another port": {[]string{line(20, "0", "200 other 10.1.0.21:9001 | 200"), line(30, "0", "502 - 10.1.0.21:9000 | 502")}, 21},
 		"a clock that was ahead":    {[]string{line(99, "0", good), line(20, "0", good), line(30, "0", dead)}, 11},
 	} {
 		p := &Parser{Format: "nginx"}
@@ -318,5 +326,16 @@ func TestOnlyABackendsOwnReplyIsItsAnswerAndTheLatestStands(t *testing.T) {
 		if last.SilentSeconds != c.want {
 			t.Errorf("%s: the silence is %d s, want %d", name, last.SilentSeconds, c.want)
 		}
+	}
+}
+
+func TestAResetThatIsToldAfterItsRequestIsNoError(t *testing.T) {
+	p := Parser{Format: "nginx"}
+	r, _, _ := p.Parse(`T stdout F leasemap="1799499601.100 0.002 10.1.0.11 10.1.0.2 80 200 pool 10.1.0.21:9000 | 200 | - - - - *9"`)
+	_, _, _ = p.Parse(`T stderr F 2027/01/09 13:00:01 [error] 8#8: *9 recv() failed (104: Connection reset by peer) while reading upstream, ` +
+		`client: 10.1.0.11, server: , request: "GET / HTTP/1.1", upstream: "http://10.1.0.21:9000/"`)
+	unsent := []wire.Request{r}
+	if err := p.Amend(unsent); err != nil || unsent[0].Status != 200 || !unsent[0].Interrupted {
+		t.Errorf("got %+v, %v", unsent[0], err)
 	}
 }

@@ -51,6 +51,9 @@ type Tally struct {
 // Unreadable returns the number of lines that may have been requests, and are lost.
 func (t *Tally) Unreadable() int { return t.lines[unreadable] }
 
+// OnStandardError reports whether nginx's standard error had lines like requests that lack a field.
+func (t *Tally) OnStandardError() bool { return t.lines[onStandardError] > 0 }
+
 // Notes gives each remark with its count.
 func (t *Tally) Notes() (notes []string) {
 	for r, n := range t.lines {

@@ -19,7 +19,8 @@ import (
 //     or that is another middlebox whose log has the same client in the window.
 //  4. It is an error if its status is 500 or more, or it had no reply.
 //  5. A request whose backend was silent has no backend if that has had two owners since it last answered, as far as that
-//     span reaches. Otherwise the backend belongs to its owner at that answer, if it had one and the span reaches it.
+//     span reaches. Otherwise the backend belongs to its owner at that answer, if it had one, the span reaches it,
+//     and the request names an upstream.
 //  6. A stalled connection is a failed witness if both its ends have an owner, and otherwise nothing.
 
 const logged recordKind = "request"
@@ -53,10 +54,10 @@ func (m *Map) countRequest(hops tally, scope api.Scope, r api.Request) {
 	answerer := nobody
 	if r.SilentSeconds > 0 && r.Time.Sub(from) <= api.MaxRequestSpan {
 		since := from.Add(-time.Duration(r.SilentSeconds) * time.Second)
-		if r.Time.Sub(since) <= api.MaxRequestSpan {
-			answerer = m.owner(scope, r.Backend.Addr(), since)
-		} else {
+		if r.Time.Sub(since) > api.MaxRequestSpan {
 			since = last.Add(-api.MaxRequestSpan)
+		} else if r.Upstream != "" {
+			answerer = m.owner(scope, r.Backend.Addr(), since)
 		}
 		if owners := m.ownersThrough(scope, r.Backend.Addr(), since, last); len(slices.DeleteFunc(owners, func(p party) bool { return p == nobody })) > 1 {
 			r.Backend = netip.AddrPort{}

@@ -96,6 +96,31 @@ func TestARotatedLogHasTheSilencesOfOneFile(t *testing.T) {
 	}
 }
 
+func TestABackendThatAnswersDuringARequestIsNotSilentSinceAnOlderLog(t *testing.T) {
+	line := func(second, took, status int) string {
+		return fmt.Sprintf("leasemap=\"%d.000 %d 10.0.0.7 10.0.0.2 80 %d db 10.0.0.9:80\"\n", 1714532400+second, took, status)
+	}
+	old, answer, timeout := line(0, 0, 200), line(98, 0, 200), line(100, 5, 504)
+	for _, texts := range [][]string{{old, answer + timeout + line(200, 0, 200)}, {old, answer, timeout}} {
+		var paths []string
+		for _, text := range texts {
+			paths = slices.Insert(paths, 0, filepath.Join(t.TempDir(), "log"))
+			if err := os.WriteFile(paths[0], []byte(text), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		set, err := Load(t.Context(), paths, nil, Options{Logs: paths, LogFormat: "nginx"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		got := requestsOf(t, set, set.Files[0])
+		if i := slices.IndexFunc(got, func(r wire.Request) bool { return r.Status == 504 }); i < 0 || got[i].SilentSeconds != 0 {
+			t.Errorf("%d files give %v", len(texts), got)
+		}
+		set.Close()
+	}
+}
+
 func TestTheLogsOfTwoMiddleboxesNeverPassForOne(t *testing.T) {
 	if a, b := accessLog(t, "10.0.0.2", []int{1}), accessLog(t, "10.0.0.3", []int{1}); a.Files[0].ID == b.Files[0].ID {
 		t.Errorf("both are %s", a.Files[0].ID)
