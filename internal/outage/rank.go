@@ -65,9 +65,9 @@ func Rank(outages []Ranked, expected func(service string, v Victim) bool) {
 	assertPaged(outages, causes)
 }
 
-// shares returns the parts of a service's calls that an outage made go wrong, and that don't count. They are its
+// shares returns the parts of a service's calls that an outage made go wrong, that don't count, and that its other victims made. They are its
 // latest calls while the outage goes on, and afterwards all those of its time.
-func (r *Ranked) shares(expected func(string, Victim) bool) (bad, exempt float64) {
+func (r *Ranked) shares(expected func(string, Victim) bool) (bad, exempt, victims float64) {
 	var counted, left Count
 	calls := r.Recent
 	if r.Until != 0 {
@@ -89,7 +89,7 @@ func (r *Ranked) shares(expected func(string, Victim) bool) (bad, exempt float64
 		}
 	}
 	all := Count{max(calls, counted.Bad, 1), counted.Bad}
-	return all.pagingShare(r.Grave && left.Bad == 0), float64(left.Calls) / float64(all.Calls)
+	return all.pagingShare(r.Grave && left.Bad == 0), float64(left.Calls) / float64(all.Calls), min(1, float64(counted.Calls)/float64(all.Calls))
 }
 
 // pagingShare is the share that pages. A few calls must have it beyond chance, and an outage
@@ -140,9 +140,10 @@ func setCritical(outages []Ranked, expected func(string, Victim) bool) {
 		return key{r.Service, r.Region, r.CountedBy, r.Kind, r.Until}
 	}
 	own, bad, exempt := make([]float64, len(outages)), map[key]float64{}, map[key]float64{}
+	victims := make([]float64, len(outages))
 	for i := range outages {
 		var left float64
-		own[i], left = outages[i].shares(expected)
+		own[i], left, victims[i] = outages[i].shares(expected)
 		bad[keyOf(&outages[i])] += own[i]
 		exempt[keyOf(&outages[i])] += left
 	}
@@ -152,7 +153,8 @@ func setCritical(outages []Ranked, expected func(string, Victim) bool) {
 	}
 	for i := range outages {
 		k := keyOf(&outages[i])
-		least := criticalShare * (1 - exempt[k])
+		// The exempt share may be that of an earlier stretch, and never has the calls of victims that count.
+		least := criticalShare * max(1-exempt[k], victims[i])
 		// A small standing outage does not become critical beside one that is so by itself.
 		outages[i].Critical = k.kind != ClosedPort && own[i] > 0 && bad[k] >= least && (own[i] >= least || largest[k] < least)
 	}

@@ -10,7 +10,7 @@ import (
 )
 
 // An outage's severity is the share of the service's calls that its members' bad ones have, in its latest stretch.
-// Invariant: once it could have paged, that falls only by its members' good calls. They may back off, give up or go
+// Invariant: once it could have paged, that falls only by its members' good calls, or their callers' by a new way. They may back off, give up or go
 // unseen, and others may call more, and none of that says that they would now be served.
 
 // The stretch has calmFor windows and stretchCalls calls, as far as the outage and maxCells allow.
@@ -34,14 +34,19 @@ func (j *judging) advanceStretch(o *open) {
 	}
 }
 
-// goodChecks counts machines' good calls of this window.
+// goodChecks counts machines' good calls of this window, but for those that a middlebox has taken in.
 func (j *judging) goodChecks() (good int64) {
 	for i := range j.Paths {
 		if c, ok := j.Paths[i].now(j.w.At); ok && j.Paths[i].isMachine() {
 			good += c.Calls - c.Bad
 		}
 	}
-	return good
+	for i := range j.signal.Rows {
+		if r := &j.signal.Rows[i]; r.TakenIn && r.isMachine() && find(j.Paths, r.Path) != nil {
+			good -= r.Calls - r.Bad
+		}
+	}
+	return max(good, 0)
 }
 
 // A tally has the calls of some of a stretch: all of the service's, and each member's. It leaves out machines' good ones.
@@ -96,25 +101,64 @@ func (j *judging) sinceOnset(o *open, members []*path) tally {
 }
 
 // measure takes an outage's latest stretch for its severity, unless that is milder than its members' good calls make the last.
+// Only [Rank] knows whose failures count, so in a grave outage none may stand in for another's: each victim keeps the greater of its two weights.
 func (j *judging) measure(o *open, members []*path) {
-	latest := j.sinceOnset(o, members)
+	latest, moved := j.sinceOnset(o, members), j.servedByNewWays(o)
 	for i, p := range members {
 		own := latest.members[i]
-		if c, _ := p.now(j.w.At); p.Recent.Calls == 0 { // It has joined since the last.
-			part := float64(o.Recent) / float64(max(latest.calls, 1))
-			p.Recent = Count{int64(part * float64(own.Calls)), int64(part * float64(own.Bad))}
-		} else if c.Bad < c.Calls {
+		switch c, _ := p.now(j.w.At); {
+		case p.Recent.Calls == 0: // It has joined since the last.
+			p.Recent = own.scaled(o.Recent, latest.calls)
+		case c.Bad < c.Calls:
 			p.Recent = p.Recent.easedBy(own)
+		case c.Calls == 0 && len(moved) > 0 && !j.w.of(j.kind).hides(p.Last):
+			p.Recent.Bad = max(0, p.Recent.Bad-p.movedCalls(moved))
 		}
 	}
+	kept := Count{o.Recent, recentBad(members)}
 	couldHavePaged := o.Grave || j.w.At > o.Found+1
-	if couldHavePaged && (Count{latest.calls, latest.ofMembers().Bad}).pagingShare(o.Grave) < (Count{o.Recent, recentBad(members)}).pagingShare(o.Grave) {
+	if couldHavePaged && (Count{latest.calls, latest.ofMembers().Bad}).pagingShare(o.Grave) < kept.pagingShare(o.Grave) {
+		if kept.share() >= criticalShare {
+			o.raise(members, latest)
+		}
 		return
 	}
 	o.Recent = latest.calls
 	for i, p := range members {
-		p.Recent = latest.members[i]
+		had := p.Recent.scaled(latest.calls, kept.Calls)
+		if c, _ := p.now(j.w.At); o.Grave && c.Bad == c.Calls && had.outweighs(latest.members[i].plus(latest.members[i])) { // It has backed off.
+			p.Recent = had
+		} else {
+			p.Recent = latest.members[i]
+		}
 	}
+}
+
+// raise gives each member its weight in a later stretch, if that is greater. The few calls of a lull would leave it to chance, so they are multiplied.
+func (o *open) raise(members []*path, later tally) {
+	for i, p := range members {
+		if !later.members[i].outweighs(p.Recent.scaled(later.calls, o.Recent)) {
+			continue
+		}
+		if times := later.calls / max(o.Recent, 1); times > 1 {
+			o.Recent *= times
+			for _, m := range members {
+				m.Recent = m.Recent.scaled(times, 1)
+			}
+		}
+		if own := later.members[i].scaled(o.Recent, later.calls); own.Bad > p.Recent.Bad {
+			p.Recent = own
+		}
+	}
+}
+
+// outweighs reports whether some calls have more bad ones than others. Rates that can't page are left out, or callers that take turns would add up to one that does.
+func (c Count) outweighs(d Count) bool { return c.Bad > d.Bad && c.share() >= criticalShare }
+
+// scaled returns a part of some calls as the same part of another number.
+func (c Count) scaled(to, of int64) Count {
+	part := float64(to) / float64(max(of, 1))
+	return Count{int64(part * float64(c.Calls)), int64(part * float64(c.Bad))}
 }
 
 // easedBy returns as many calls, with the share of some later ones as far as those are enough to replace them.
@@ -137,7 +181,9 @@ func (j *judging) assertNoMilder(before *detector) {
 		o := &before.Open[i]
 		servesMember := func(r Row) bool {
 			p := find(before.Paths, r.Path)
-			return r.Bad < r.Calls && (o.Wide || p != nil && p.Outage == o.ID)
+			sharesCaller := func(m *path) bool { return m.Relay || m.Caller == r.Caller }
+			mayBeNewWay := p == nil || p.Relay || p.Through.First == 0 || p.Through.First > o.Since
+			return r.Bad < r.Calls && (o.Wide || mayBeNewWay && (r.Relay || slices.ContainsFunc(before.members(o.ID), sharesCaller)) || p != nil && p.Outage == o.ID)
 		}
 		logMayServe := j.kind != Errors && len(j.w.Errors.Rows) > 0
 		if !o.Grave || o.Recovering || o.Kind == ClosedPort || logMayServe || slices.ContainsFunc(j.signal.Rows, servesMember) {

@@ -128,3 +128,52 @@ func TestOnlyAProbeThatWentMissingWithARelayExcusesIt(t *testing.T) {
 		}
 	}
 }
+
+func TestExpectedFailuresStandInForNoOtherVictims(t *testing.T) {
+	web, well, failing, burst := row("web", 150, 0), row("cart", 60, 0), row("cart", 60, 60), row("bot", 400, 400)
+	start := func() *scene { return new(scene).flows(30, row("bot", 10, 0), well, web) }
+	for name, s := range map[string]*scene{
+		"it joins after them":      start().flows(2, burst, well, web).flows(2, well, web).flows(1, row("cart", 60, 12), web).flows(20, failing, web),
+		"it backs off before them": start().flows(3, failing, web).flows(40, burst, web),
+	} {
+		if all := s.flows(60, web).ranked("db"); len(paging(all, "bot")) != 1 {
+			t.Errorf("%s: it has %+v", name, all)
+		}
+	}
+}
+
+func TestAnEarlierExemptShareDoesNotMakeAMildOutagePage(t *testing.T) {
+	bot := row("bot", 10, 10)
+	s := new(scene).flows(30, row("bot", 10, 0), row("web", 300, 0)).flows(20, bot, row("web", 300, 0)).flows(40, bot, row("web", 1, 0)).flows(60, bot, row("web", 300, 0))
+	if all := s.flows(60, bot, row("web", 300, 9)).ranked("db"); len(all) != 2 || len(paging(all, "bot")) > 0 {
+		t.Errorf("it has %+v", all)
+	}
+}
+
+func TestAPageGoesOnceItsVictimIsServedByANewWay(t *testing.T) {
+	// A window has web's calls through each of two gateways. The first fails them once it is broken.
+	window := func(broken bool, calls ...int64) (w outage.Window) {
+		for i, gateway := range []string{"gw-a", "gw-b"} {
+			if calls[i] == 0 {
+				continue
+			}
+			entry, relay := row("web", calls[i], 0), row(gateway, calls[i], 0)
+			if entry.Via = gateway; broken && i == 0 {
+				relay.Bad = relay.Calls
+			}
+			relay.Relay, relay.Behind = true, []outage.Entry{{Path: entry.Path, Calls: calls[i]}}
+			w.Flows.Rows, w.Refusals.Rows = append(w.Flows.Rows, relay), append(w.Refusals.Rows, entry)
+		}
+		w.Flows.Rows = append(w.Flows.Rows, row("other", 50, 0))
+		return w
+	}
+	for name, c := range map[string]struct {
+		before, after int64
+		pages         int
+	}{"it has moved": {0, 100, 0}, "it had that way before": {100, 100, 1}, "it only tries that way": {0, 2, 1}} {
+		s := new(scene).repeat(30, window(false, 100, c.before)).repeat(12, window(true, 100, c.before)).repeat(20, window(true, 0, c.after))
+		if all := s.ranked("db"); len(paging(all)) != c.pages {
+			t.Errorf("%s: it has %+v", name, all)
+		}
+	}
+}

@@ -1,0 +1,13 @@
+# gongs-1: an earlier share of exempt failures made a mild outage page
+
+**Found by** a tester, as gongs-1. The rules of [No page is lost](../lost-pages.md) brought it.
+
+**Showed.** An expected scraper had failed through a lull. Later 2% of the other calls failed, and that paged.
+
+**Cause.** The 5% that pages was lowered by the exempt victims' share, and those keep their highest.
+
+**Fix.** The calls of an outage's victims that count are never exempt, so the 5% is at least 5% of those. Taking only the latest exempt share was not built: a page would go when an expected caller stopped while the victims had backed off.
+
+**Left.** A small caller that always fails can still page by another outage's earlier exempt share.
+
+**Test.** `TestAnEarlierExemptShareDoesNotMakeAMildOutagePage` in `internal/outage`.
