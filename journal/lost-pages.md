@@ -40,7 +40,7 @@ until it is served or expected. The recent counts of a victim at a virtual IP or
 
 **Cost.** A service whose only address is released before its next lease comes may page until that does.
 
-Final outages still equal a recomputation's. Parked rows are only in windows that are judged again, and the other rules are the same in both. No stored field is new:
+Final outages still equal a recomputation's. Parked rows are only in windows that are judged again, and the other rules are the same in both. The only new stored field is `MostHit` ([gongs-1](bugs/gongs-1.md)), and
 the cells of an outage's stretch now use their count, which 0.6.0 leaves at zero and ignores.
 
 ## Measured

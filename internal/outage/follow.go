@@ -217,7 +217,7 @@ func (j *judging) end(o *open, how Ending, after cell) {
 			after = cell{At: j.w.At, Before: j.before}
 		}
 	}
-	o.Ending, o.Until, o.UnwatchedSince, o.Recent, o.Recovering = how, after.At, 0, 0, false
+	o.Ending, o.Until, o.UnwatchedSince, o.Recent, o.MostHit, o.Recovering = how, after.At, 0, 0, 0, false
 	o.Closed, o.Held = j.w.At+1, o.Grave && how == Recovered && j.w.Finality == Open
 	done := j.report(o)
 	done.Grave = false

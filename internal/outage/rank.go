@@ -1,6 +1,7 @@
 package outage
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -153,8 +154,8 @@ func setCritical(outages []Ranked, expected func(string, Victim) bool) {
 	}
 	for i := range outages {
 		k := keyOf(&outages[i])
-		// The exempt share may be that of an earlier stretch, and never has the calls of victims that count.
-		least := criticalShare * max(1-exempt[k], victims[i])
+		// The exempt share may be that of an earlier stretch, and never has the calls of victims that count, nor of callers that were well all along.
+		least := criticalShare * max(1-exempt[k], victims[i], 1-cmp.Or(outages[i].MostHit, 1))
 		// A small standing outage does not become critical beside one that is so by itself.
 		outages[i].Critical = k.kind != ClosedPort && own[i] > 0 && bad[k] >= least && (own[i] >= least || largest[k] < least)
 	}

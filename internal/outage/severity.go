@@ -49,6 +49,20 @@ func (j *judging) goodChecks() (good int64) {
 	return max(good, 0)
 }
 
+// hitShare returns the part of this window's calls that the members of any outage have made.
+func (j *judging) hitShare() float64 {
+	var all Count
+	for i := range j.Paths {
+		p := &j.Paths[i]
+		if c, _ := p.now(j.w.At); p.Outage != 0 {
+			all = all.plus(Count{c.Calls, c.Calls})
+		} else if !p.isMachine() {
+			all.Calls += c.Calls
+		}
+	}
+	return all.share()
+}
+
 // A tally has the calls of some of a stretch: all of the service's, and each member's. It leaves out machines' good ones.
 type tally struct {
 	calls   int64
@@ -104,6 +118,7 @@ func (j *judging) sinceOnset(o *open, members []*path) tally {
 // Only [Rank] knows whose failures count, so in a grave outage none may stand in for another's: each victim keeps the greater of its two weights.
 func (j *judging) measure(o *open, members []*path) {
 	latest, moved := j.sinceOnset(o, members), j.servedByNewWays(o)
+	o.MostHit = max(o.MostHit, j.hitShare())
 	for i, p := range members {
 		own := latest.members[i]
 		switch c, _ := p.now(j.w.At); {

@@ -143,10 +143,19 @@ func TestExpectedFailuresStandInForNoOtherVictims(t *testing.T) {
 }
 
 func TestAnEarlierExemptShareDoesNotMakeAMildOutagePage(t *testing.T) {
-	bot := row("bot", 10, 10)
-	s := new(scene).flows(30, row("bot", 10, 0), row("web", 300, 0)).flows(20, bot, row("web", 300, 0)).flows(40, bot, row("web", 1, 0)).flows(60, bot, row("web", 300, 0))
-	if all := s.flows(60, bot, row("web", 300, 9)).ranked("db"); len(all) != 2 || len(paging(all, "bot")) > 0 {
-		t.Errorf("it has %+v", all)
+	bot, cart, web := row("bot", 10, 10), row("cart", 5, 0), row("web", 300, 0)
+	for name, c := range map[string]struct {
+		rows  []outage.Row
+		pages int
+	}{
+		"few of a large caller's calls fail":      {[]outage.Row{bot, cart, row("web", 300, 9)}, 0},
+		"a small caller fails":                    {[]outage.Row{bot, row("cart", 5, 5), web}, 0},
+		"it has a large part of those that count": {[]outage.Row{row("bot", 1000, 1000), row("cart", 5, 5), row("web", 20, 0)}, 1},
+	} {
+		s := new(scene).flows(30, row("bot", 10, 0), cart, web).flows(20, bot, cart, web).flows(40, bot, row("web", 1, 0)).flows(60, bot, cart, web)
+		if all := s.flows(60, c.rows...).ranked("db"); len(all) != 2 || len(paging(all, "bot")) != c.pages {
+			t.Errorf("%s: it has %+v", name, all)
+		}
 	}
 }
 
