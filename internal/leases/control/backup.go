@@ -38,11 +38,15 @@ func (m *Machine) Cut(final hop.Time, parked hop.Caps) replica.Snapshot {
 }
 
 // takeOver comes before a cluster's first tick. One that replaces a lost cluster begins as if restored from an empty backup.
+// Release 0.6.0 does none of this, and a replica may go back to it until the upgrade is finalized.
 func (c *core) takeOver(e *Expected, t *tick) {
-	if c.Replacing, c.Announced = e.Replacing, nil; e.Replacing {
+	if c.Replacing, c.Announced = false, nil; c.beforeTurns() {
+		return
+	}
+	if c.Replacing = e.Replacing; e.Replacing {
 		c.Restored, t.AwaitListings = true, true
 	}
-	if c.Restored && !c.beforeTurns() {
+	if c.Restored {
 		c.Announced = e.LeaseSources
 	}
 }

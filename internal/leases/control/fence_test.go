@@ -13,6 +13,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -392,7 +393,7 @@ func TestARouteThatIsSentAgainWithNoClusterIDIsToldThatItDoesNotCount(t *testing
 // found gives a cluster its first tick.
 func (s *scenario) found(e Expected) *scenario {
 	first := tick{Clock: sec(s.now), Logs: 3, Founding: 3, AwaitListings: s.Restored}
-	s.commit(entry{Expected: &e, Tick: &tickEntry{Tick: first, Shards: shardCounts{Founding: 2}}}.encode())
+	s.commit(entry{Rules: int(compat.Newest), Expected: &e, Tick: &tickEntry{Tick: first, Shards: shardCounts{Founding: 2}}}.encode())
 	return s.endPause()
 }
 
@@ -430,6 +431,24 @@ func TestASourceThatOnlyALostClusterKnewListsAndLosesItsPast(t *testing.T) {
 			s.wantHolders(1600, "db", "", "")
 			s.wantHolders(2020, "db", "office", "office")
 		})
+	}
+}
+
+// Release 0.6.0 passes over both, and a node may go back to it until the upgrade is finalized.
+func TestNobodyIsTakenOverBeforeFinalizing(t *testing.T) {
+	for rules, want := range map[compat.Version]bool{compat.First: false, compat.Second: true} {
+		for _, said := range []Expected{{Replacing: true}, {LeaseSources: []string{"sched"}}} {
+			old := newScenario(t)
+			old.states("other", 900)
+			s := old.startFrom(old.backUp(800), 2000)
+			first := tick{Clock: sec(s.now), Logs: 3, Founding: 3, AwaitListings: true}
+			s.commitAs(int(rules), entry{Expected: &said, Tick: &tickEntry{Tick: first, Shards: shardCounts{Founding: 2}}}.encode())
+			data, _ := encodeLeases(s.table, &api.LeaseRequest{Source: "sched", Events: []api.Event{leased(1500, 0, "db")}}, sec(s.now), 0)
+			answer, refusal := DecodeLeaseResult(s.commitAs(int(rules), data))
+			if refusal != nil || answer.MustList != want {
+				t.Errorf("at version %d with %+v, the source is told %+v, %v", rules, said, answer, refusal)
+			}
+		}
 	}
 }
 

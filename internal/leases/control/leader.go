@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
@@ -101,6 +102,9 @@ func (l *leader) tick() {
 		}
 	}
 	e.Rules = int(l.m.config.Version())
+	if e.Expected != nil && e.Expected.Replacing && e.Rules < int(compat.Second) {
+		config.Env.Log().Warn("--replacing has no effect at cluster version 8, so a lease source that began after the backup may not be asked to list")
+	}
 	l.m.group.Propose(e.encode(), func(_ []byte, err error) {
 		if l.ticking = false; err == nil {
 			l.hurry()
