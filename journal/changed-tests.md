@@ -390,7 +390,7 @@ Three testers read these, none of whom wrote the change. None was rejected.
 | `TestRulesOutlastAFirewallReload` | Replaced, since the probe's rules now leave with a flush and are put back ([sniffs-1](bugs/sniffs-1.md)) | **Weaker, with reason** |
 | The test of a log reader's stop | Follows [tails-4](bugs/tails-4.md) | As strict. No test sends a real SIGTERM to a reader without `--last` |
 | `TestAnOrderWithoutATicket…` | Follows [wardens-1](bugs/wardens-1.md), which reopened backup-11 | **Weaker, with reason** |
-| The model of the join, and `flowlog`'s tests | Follow the new rules | As strict. Nothing in `flowlog` fails if its version 8 begins before finalizing |
+| The model of the join, and `flowlog`'s tests | Follow the new rules | As strict |
 | `rolling_test.go` | Also rolls from the last release | As strict |
 
 After that reading, `TestANodeAmongAnotherReleaseSaysSoAndCanGoBack` came to name its store's version, 7, where it took one from the newest. It is the value that the test had in 0.6.0.

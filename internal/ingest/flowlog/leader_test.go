@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
@@ -36,6 +37,7 @@ type takeover struct {
 	ahead      time.Duration
 	absence    Absence
 	report     control.Report
+	rules      compat.Version
 }
 
 func takeOver(t *testing.T) *takeover {
@@ -90,7 +92,7 @@ func (c *takeover) ReadEntry(index uint64, _ []byte) ([]byte, error) {
 }
 
 func (c *takeover) View() (*control.View, join.Leases) {
-	return &control.View{Settings: control.Settings{}.WithDefaults(), Position: 30, FixedBefore: at(10), CloseBefore: c.restoredAt, BeganAt: c.restoredAt, Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}, c
+	return &control.View{Settings: control.Settings{}.WithDefaults(), Rules: c.rules, Position: 30, FixedBefore: at(10), CloseBefore: c.restoredAt, BeganAt: c.restoredAt, Active: []bool{true}, Layout: hop.NewLayout(1), LayoutBefore: hop.Forever}, c
 }
 
 func (c *takeover) SubmitToShard(_ int, data []byte, done func([]byte, error)) {
@@ -154,6 +156,21 @@ func TestStepThatTheShardsHaveIsNotCountedAgainForEver(t *testing.T) {
 	c.compacted = 3
 	if c.world.Run(time.Minute); c.failedReads != 1 || c.applied <= 3 {
 		t.Errorf("the compacted entry was read %d times, and the shard is at step %d", c.failedReads, c.applied)
+	}
+}
+
+// A replica of release 0.6.0 would apply the same entries by version 7's rules.
+func TestVersion8BeginsOnlyOnceTheClusterIsFinalized(t *testing.T) {
+	c := takeOver(t)
+	for _, stage := range []struct {
+		rules compat.Version
+		want  int
+	}{{compat.First, version7}, {compat.Second, version8}} {
+		entries := len(c.entries)
+		c.rules = stage.rules
+		if c.world.Run(time.Minute); len(c.entries) == entries || c.machine.state.Version != stage.want {
+			t.Errorf("after %d entries at cluster version %d, the log has version %d", len(c.entries)-entries, stage.rules, c.machine.state.Version)
+		}
 	}
 }
 
