@@ -136,7 +136,8 @@ hubble:
     limits: { memory: 2Gi }
 
 # Readers of access logs, by name. Each runs on the machines of its nodeSelector. Those must all have the
-# proxy, since a reader that finds no file puts a notice on its windows. For example:
+# proxy, since a reader that finds no file puts a notice on its windows. Windows wait for a reader
+# whose machine has gone, so retire its source (docs/operating.md#sources). For example:
 #
 #   ingress:
 #     format: nginx
