@@ -49,13 +49,18 @@ func (im *importer) checkUntied(context.Context) error {
 	return fmt.Errorf("%s; %w, so export the source ports, or keep one row of each call, or %s if the rows are different calls", im.set.Untied, errMayRepeat, word)
 }
 
-// mayShareReports reports whether one observer's row of a call may be in a piece, and another's in an import but not in the piece's file.
-func (p *planner) mayShareReports(c *piece, other *api.Import) bool {
-	ours, theirs := c.file.Observers, other.Origin.Observers
+// observersMayDiffer reports whether a row of a file and one of an import may be from two observers.
+func observersMayDiffer(file *records.File, other *api.Import) bool {
+	ours, theirs := file.Observers, other.Origin.Observers
 	if other.Origin.Rows == 0 { // Its release did not record them.
 		theirs = ours
 	}
-	if ours == "" || theirs == "" || ours == theirs && ours != records.SeveralObservers {
+	return ours != "" && theirs != "" && (ours != theirs || ours == records.SeveralObservers)
+}
+
+// mayShareReports reports whether one observer's row of a call may be in a piece, and another's in an import but not in the piece's file.
+func (p *planner) mayShareReports(c *piece, other *api.Import) bool {
+	if !observersMayDiffer(c.file, other) {
 		return false
 	}
 	own, its, file := timesOf(&c.Import), timesOf(other), spanOf(c.file)

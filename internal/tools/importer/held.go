@@ -182,13 +182,25 @@ func (p *planner) checkHeld(ctx context.Context) error {
 			if held.Origin.Observers != "" && !p.SkipCovered {
 				step += ", or give --skip-covered if this one repeats all that file's rows of those times"
 			} else if held.Origin.Observers != "" {
-				step += ", or an export that has all its rows from " + held.First.UTC().Format(time.RFC3339) + " on"
+				step += ", or an export that has all its rows from " + p.neededFrom(suspects[i].file, held).UTC().Format(time.RFC3339) + " on"
 			}
 			return fmt.Errorf("%s may go on with calls that were held back from %s, and %w; %s. If that file is gone, run leasemap imports abandon %s",
 				suspects[i].file.Name, title(held), errMayRepeat, step, held.Source)
 		}
 	}
 	return nil
+}
+
+// neededFrom returns the time from which an export like a file must have its log's rows, to go on with some held flows. If another observer's
+// rows of those calls may have been sent, it must reach back past those. Only its first row shows that it does, so the time is that of a known row.
+func (p *planner) neededFrom(file *records.File, held *api.Import) time.Time {
+	from, near := held.First, span{held.First.UnixNano() - records.ObserverSkew, held.Last.UnixNano()}
+	for n := range p.imports {
+		if other := &p.imports[n]; other.SameObserver(held) && observersMayDiffer(file, other) && timesOf(other).meets(near) && other.First.Before(from) {
+			from = other.First
+		}
+	}
+	return from
 }
 
 // runSum hashes a flow as the nth of some, without what other rows can change.

@@ -2,8 +2,10 @@ package importer
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -27,6 +29,39 @@ func TestLateRowsDoNotMakeUpForHeldOnesThatAnExportLacks(t *testing.T) {
 			mustImportWith(t, cluster, opts, rows(2, 100, 105, 110, 115, 120, 125, 130, 140))
 			wantAllEnded(t, cluster, 10)
 		})
+	}
+}
+
+// Two observers take turns. With a row in each 7 s, none lies just a minute before the held ones.
+func TestTheExportThatARefusalAsksForIsTaken(t *testing.T) {
+	for _, every := range []int{1, 7} {
+		export := func(from, to int) (text string, calls int) {
+			for second := 0; second < to; second += every {
+				if second >= from {
+					text, calls = text+firewallRow(second, []string{"a", "b"}[second%2], 40000+second, "tcp,allow"), calls+1
+				}
+			}
+			return firewallHeader + text, calls
+		}
+		cluster, opts := ingesttest.Start(t), Options{Patience: time.Minute, SkipCovered: true}
+		for _, to := range []int{100, 200, 230} {
+			text, _ := export(0, to)
+			mustImportWith(t, cluster, Options{SkipCovered: true, More: true}, text)
+		}
+		late, _ := export(190, 400)
+		_, err := importWith(t, cluster, opts, late)
+		advice := regexp.MustCompile(`all its rows from (\S+) on`).FindStringSubmatch(fmt.Sprint(err))
+		if advice == nil {
+			t.Fatalf("got %v", err)
+		}
+		from, err := time.Parse(time.RFC3339, advice[1])
+		if err != nil || from.Unix() <= int64(start) {
+			t.Fatalf("the refusal asks for the rows from %s on: %v", advice[1], err)
+		}
+		asked, _ := export(int(from.Unix())-start, 400)
+		mustImportWith(t, cluster, opts, asked)
+		_, calls := export(0, 400)
+		wantAllEnded(t, cluster, calls)
 	}
 }
 
