@@ -21,6 +21,28 @@ func (c *core) awaitsOthers(s *leaseSource, routes bool) bool {
 	})
 }
 
+// followRetiredSender comes before a request is applied.
+//
+// Invariant: a sender that returns learns of every plain lease that a retirement has ended. If it may not renew them
+// yet it must list, so that the cluster can. Only one that repeats the cluster's id is known to heed that.
+func (c *core) followRetiredSender(r *leaseRequest) {
+	i, known := c.findSource(r.Source)
+	if !known || c.beforeTurns() || r.inEpoch() || r.EventsOnly || r.isImported() {
+		return
+	}
+	s := &c.Sources[i]
+	if s.State == api.SourceRetired && s.RetiredAt != 0 && !s.ReleaseOnRetire {
+		// Those may have ended with another source that had sent them too, or by the rules of release 0.6.0, which told nobody.
+		if end, found := c.table.ImposedEnd(s.Name, s.RetiredAt, !s.RetiredPlain); found {
+			c.dateRetirement(s, end, true)
+		}
+	}
+	owesListing := s.RetiredPlain && !s.Renewable && !s.RetirementListed && !s.stale() && !s.Unlisted
+	if owesListing && r.Named && !r.Relist && !r.Last && c.awaitsOthers(s, true) {
+		s.Unlisted, s.Restarted = true, true
+	}
+}
+
 // offerRenewal follows a request.
 func (c *core) offerRenewal(s *leaseSource) {
 	if s.RetiredPlain && !s.Renewable && !c.awaitsOthers(s, true) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 )
 
 func TestRetiringReleasesPlainLeasesOnlyIfTheSourceAskedForThat(t *testing.T) {
@@ -86,5 +87,77 @@ func TestAProgramBringsBackThePlainLeasesThatItsRetirementEnded(t *testing.T) {
 			}
 			d.wantHolders(d.now, "cart")
 		})
+	}
+}
+
+func TestAPlainLeaseEndsWithTheLastOfItsGoneSources(t *testing.T) {
+	d, held := newDesk(t), []api.Event{leased(990, 0, "cart")}
+	s := d.program()
+	d.report(s, held, held, d.now)
+	d.send(api.LeaseRequest{Source: "twin", Events: held})
+	d.keepUp(30, "other", "twin")
+	d.keepUp(300, "other")
+	d.change(api.Retire, "sched")
+	d.wantHolders(d.now, "cart")
+	d.change(api.Retire, "twin")
+	d.keepUp(20, "other")
+	d.wantHolders(1029, "cart")
+	d.wantHolders(d.now, "")
+	for range 3 { // The first one's retirement had ended nothing.
+		d.keepUp(5, "other")
+		d.report(s, nil, held, d.now)
+	}
+	d.wantHolders(d.now, "cart")
+}
+
+func TestARetiredProgramBringsBackItsLeasesWhileAnotherSourceIsAway(t *testing.T) {
+	d := newDesk(t)
+	s, held := d.program(), []api.Event{leased(990, 0, "cart"), endpointRoute(1, "cart")}
+	s.SetLeaseScope(api.LeaseScope{Prefixes: prefixes("10.0.0.0/30")})
+	d.send(api.LeaseRequest{Source: "lab", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.4/30")}, CompleteBefore: at(d.now)})
+	d.keepUp(20, "other")
+	d.report(s, held, held, d.now)
+	d.keepUp(300, "other")
+	d.change(api.Retire, "sched")
+	d.wantHolders(d.now, "")
+	for range 3 {
+		d.keepUp(5, "other")
+		d.report(s, nil, held, d.now)
+	}
+	if d.wantHolders(d.now, "cart"); s.MustList() || d.source("sched").stale() {
+		t.Error("it must still list")
+	}
+}
+
+func TestAProgramIsToldOfARetirementFromBeforeTheUpgradeWasFinalized(t *testing.T) {
+	d, held := newDesk(t), []api.Event{leased(990, 0, "cart")}
+	d.scenario = newScenarioAt(t, compat.First)
+	d.report(d.program(), held, held, d.now)
+	d.keepUp(300, "other")
+	d.change(api.Retire, "sched")
+	d.wantHolders(d.now, "")
+	d.version = compat.Second
+	s := d.program()
+	for range 3 {
+		d.keepUp(5, "other")
+		d.report(s, nil, held, d.now)
+	}
+	d.wantHolders(d.now, "cart")
+}
+
+func TestATermThatBeganAfterItsSourcesProgressComesBackFromEachRetirement(t *testing.T) {
+	d := newDesk(t)
+	s, held := d.program(), []api.Event{leased(d.now, 0, "cart")}
+	held[0].End = at(90_000)
+	d.report(s, held, held, d.now-20)
+	for range 2 {
+		d.keepUp(300)
+		d.change(api.Retire, "sched")
+		d.wantHolders(d.now, "")
+		for range 3 {
+			d.keepUp(5)
+			d.report(s, nil, held, d.now-20)
+		}
+		d.wantHolders(d.now, "cart")
 	}
 }

@@ -217,7 +217,11 @@ func (t *Table) promiseStands(walk *pass, b *Batch, e *Event) bool {
 		return false
 	}
 	release := releaseOf(&r, r.time) // Retiring a stale source ends its later leases so.
-	return len(walk.appendCopies(nil, &t.store, &release)) == 0
+	if len(walk.appendCopies(nil, &t.store, &release)) > 0 {
+		return false
+	}
+	release = releaseOf(&r, t.releaseTime(copies, r.time))
+	return t.BeforeTurns || release.time == r.time || len(walk.appendCopies(nil, &t.store, &release)) == 0
 }
 
 // recordsWhere yields, in one buffer, the sorted records of each address that has an event that matches.

@@ -126,6 +126,32 @@ func (t *Table) ReleaseAll(at Position, source string, gone []string, end hop.Ti
 	return t.Extent().events - before.events
 }
 
+// ImposedEnd returns the last time, from since on, at which a release that the table has made ends a source's plain lease.
+// One that ends a lease as that begins counts only with unbegun, and as if it were at since.
+func (t *Table) ImposedEnd(source string, since hop.Time, unbegun bool) (end hop.Time, found bool) {
+	id := t.sources.lookup(source)
+	var records []record
+	for e := range t.events {
+		if !e.is(isRelease) || !e.is(imposed) || e.time < since || found && e.time <= end {
+			continue
+		}
+		records = t.store.appendRecords(records[:0], e.addr, newest, 0, hop.Forever)
+		slices.SortFunc(records, record.compare)
+		for _, c := range appendTenures(nil, records) {
+			copies := copiesOf(records, c)
+			isOwn := slices.ContainsFunc(copies, func(r record) bool { return r.source == id && !r.is(promised) })
+			switch {
+			case !isOwn || c.until != e.time:
+			case e.time > t.releaseTime(copies, c.from):
+				end, found = e.time, true
+			case unbegun:
+				end, found = max(end, since), true
+			}
+		}
+	}
+	return end, found
+}
+
 // EndResync ends what is stale and names no source, once none is awaited.
 func (t *Table) EndResync(at Position, listed Resync, fixedBefore hop.Time) {
 	t.releaseStale(at, listed, unknownSource, func(id sourceID) bool { return id != unknownSource }, fixedBefore)

@@ -105,6 +105,8 @@ type leaseEvent struct {
 	// end is that of its term. Unless it is sighted, it ends the other copies too.
 	end     int64
 	sighted bool
+	// abandoned says that its source was retired as gone after sending it.
+	abandoned bool
 }
 
 const never = math.MaxInt64
