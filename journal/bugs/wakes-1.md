@@ -6,6 +6,6 @@
 
 **Cause.** `retired_plain` is withheld while another source may yet have ended a lease or route. The Go client lists only on that, so the cluster had nothing to renew, and the program's progress counted meanwhile.
 
-**Fix.** From cluster version 9 on, such a sender must list as it returns, as after a restart. See [what a retirement does](../retirement.md).
+**Fix.** From cluster version 9 on, such a sender must list as it returns, as after a restart. If the other source's scope has its addresses, the renewals wait for that one, and then count for all the time that was in doubt. See [what a retirement does](../retirement.md).
 
-**Test.** `TestARetiredProgramBringsBackItsLeasesWhileAnotherSourceIsAway` in `internal/leases/control`.
+**Test.** `TestARetiredProgramBringsBackItsLeasesWhileAnotherSourceIsAway` and `TestARenewalThatWaitedForAnotherSourceCountsInTheTimeThatWasInDoubt` in `internal/leases/control`.

@@ -161,3 +161,21 @@ func TestATermThatBeganAfterItsSourcesProgressComesBackFromEachRetirement(t *tes
 		d.wantHolders(d.now, "cart")
 	}
 }
+
+func TestARenewalThatWaitedForAnotherSourceCountsInTheTimeThatWasInDoubt(t *testing.T) {
+	d := newDesk(t)
+	s, held := d.program(), []api.Event{leased(990, 0, "cart")}
+	s.SetLeaseScope(api.LeaseScope{Prefixes: prefixes("10.0.0.0/30")})
+	d.keepUp(1, "lab") // It has no scope.
+	d.keepUp(20, "other")
+	d.report(s, held, held, d.now)
+	d.keepUp(300, "other")
+	d.change(api.Retire, "sched")
+	for range 10 {
+		d.keepUp(5, "other")
+		d.report(s, nil, held, d.now)
+	}
+	d.wantHolders(d.now, "")
+	d.keepUp(1, "other", "lab")
+	d.wantHolders(d.now-40, "cart")
+}

@@ -33,6 +33,8 @@ type Batch struct {
 	VouchedBefore hop.Time `cbor:"-"`
 	// Stated is set likewise.
 	Stated Statement `cbor:"-"`
+	// renewed says that the table has made its events, which count from the fixed times of their own addresses.
+	renewed bool
 }
 
 // Kind says what an Event does.

@@ -59,7 +59,7 @@ func (b Batch) SplitRoutes() (others, routes Batch) {
 // and those up to through are shifted. It skips what anything else has ended, and what is too old to tell.
 func (t *Table) Renew(at Position, b Batch, retiredAt, through, shift, fixedBefore hop.Time) {
 	listed := b.Events
-	b.Events, b.Cuts = nil, t.moves
+	b.Events, b.Cuts, b.renewed = nil, t.moves, !t.BeforeTurns
 	for _, e := range listed {
 		began, last := e.Time, true
 		if e.Time = retiredAt; began >= retiredAt {
