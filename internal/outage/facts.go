@@ -14,6 +14,7 @@ func (j *judging) noteFacts(o *open) {
 	for _, p := range members {
 		j.noteServed(p)
 	}
+	paged := o.keepsPage()
 	_, calmEvidence := calm(o.Cells, o.Usual)
 	o.Recovering = calmEvidence >= strong
 	if o.Kind == Unrelayed {
@@ -34,7 +35,7 @@ func (j *judging) noteFacts(o *open) {
 	case o.UnwatchedSince == 0:
 		o.UnwatchedSince = j.w.At
 	}
-	o.Held = o.Grave && o.Recovering && j.w.Finality == Open && (o.Held || last.At == j.w.At) // Good calls that have settled hold nothing.
+	o.Held = paged && o.Recovering && j.w.Finality == Open && (o.Held || last.At == j.w.At) // Good calls that have settled hold nothing.
 	if !o.Held && (last.At == j.w.At || j.Total != j.before) {
 		j.advanceStretch(o)
 		j.measure(o, members)
@@ -45,6 +46,9 @@ func (j *judging) noteFacts(o *open) {
 		o.Grave = !o.Fresh && (Count{max(o.Recent, bad), bad}).pagingShare(o.Grave) >= criticalShare
 	}
 }
+
+// keepsPage reports whether an outage was grave, and failing or held, when its facts were last noted. A hold keeps a page, and never brings one back.
+func (o *open) keepsPage() bool { return o.Grave && (!o.Recovering || o.Held) }
 
 // noteDeclined excuses the errors of a middlebox that serves other callers, and has turned away only a surplus of lesser ones' calls, as a rate limit does.
 func (j *judging) noteDeclined(o *open, members []*path) {

@@ -115,8 +115,21 @@ func (p *path) isBystander(o *open, shown cell) bool {
 	if p.Hurt == nil && len(p.Cells) > 0 && p.Cells[0].At <= o.Last && sum(p.Cells).Bad == 0 {
 		return true
 	}
+	if p.staysBystander(o) {
+		return true
+	}
 	own, usual := from(p.Cells, shown.At), p.usual()
 	return len(own) > 0 && own[0].At == shown.At && isUsual(sum(own), usual) && favours(own[0].Count, usual, level(shown.Count, usual)) >= strong
+}
+
+// staysBystander reports whether an outage's cells left out a member's calls before this window's, no other member has called since,
+// and its own calls show no outage. That holds when the cells that made it a bystander are gone.
+func (p *path) staysBystander(o *open) bool {
+	if n := len(p.Cells); p.Hurt != nil || n < 2 || p.Cells[n-2].At <= o.Cells[len(o.Cells)-1].At {
+		return false
+	}
+	_, evidence := onset(p.Cells, p.usual())
+	return evidence < strong
 }
 
 // notePooled counts the members that have connected again, and that are served by that connection in a window with no new one.
@@ -217,8 +230,8 @@ func (j *judging) end(o *open, how Ending, after cell) {
 			after = cell{At: j.w.At, Before: j.before}
 		}
 	}
+	o.Closed, o.Held = j.w.At+1, o.keepsPage() && how == Recovered && j.w.Finality == Open
 	o.Ending, o.Until, o.UnwatchedSince, o.Recent, o.MostHit, o.Recovering = how, after.At, 0, 0, 0, false
-	o.Closed, o.Held = j.w.At+1, o.Grave && how == Recovered && j.w.Finality == Open
 	done := j.report(o)
 	done.Grave = false
 	done.Count = after.Before.minus(o.Before)

@@ -62,7 +62,7 @@ func (p *path) fold(o *open) {
 	if len(p.Cells) <= maxCells {
 		return
 	}
-	if p.Cells[0].Bad > 0 {
+	if p.Cells[0].Bad > 0 && !p.staysBystander(o) {
 		p.setHurt(o)
 	}
 	n := max(0, len(p.Cells)-maxCells)

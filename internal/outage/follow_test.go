@@ -1,0 +1,71 @@
+package outage_test
+
+import (
+	"testing"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/outage"
+)
+
+// pagesAfter reports whether a scene would page after some open windows, by an outage that goes on or by one that is held.
+func (s *scene) pagesAfter(windows ...outage.Window) bool {
+	next := scene{state: s.state}
+	var all []outage.Ranked
+	for i, w := range windows {
+		var ended []outage.Outage
+		w.At = s.now + 1 + hop.Window(i)
+		next.state, ended = outage.Step(next.state, &w)
+		for _, o := range ended {
+			all = append(all, outage.Ranked{Record: outage.Record{Outage: o, Service: "db"}})
+		}
+	}
+	return len(paging(append(all, next.ranked("db")...))) > 0
+}
+
+func TestAPageThatHasGoneComesBackOnlyWithFailures(t *testing.T) {
+	good, bad := outage.Window{Flows: signal(row("job", 20, 0))}, outage.Window{Flows: signal(row("job", 20, 20))}
+	s := new(scene).repeat(30, good).repeat(4, bad)
+	if !s.pagesAfter(good) || !s.pagesAfter(good, good, good, good) {
+		t.Error("good calls that have not settled took the page")
+	}
+	if s.repeat(1, good).pagesAfter() {
+		t.Fatal("good calls that have settled left the page")
+	}
+	if s.pagesAfter(good) {
+		t.Error("the next window's good calls page")
+	}
+	if s.flows(14).pagesAfter(good) {
+		t.Error("the good calls that end the outage page")
+	}
+	if !s.pagesAfter(bad) || !s.pagesAfter(bad, good) {
+		t.Error("new failures do not page until good calls have settled")
+	}
+}
+
+func TestABystanderThatBeginsToFailPages(t *testing.T) {
+	s := new(scene).flows(60, row("web", 20, 0)).flows(3, row("web", 20, 20)).flows(1, row("cart", 1, 0), row("web", 20, 20))
+	s.flows(1, row("cart", 1, 0), row("web", 20, 0)).flows(130, row("cart", 100, 0))
+	if !s.flows(2, row("cart", 100, 100)).pagesAfter() {
+		t.Errorf("it has %+v", s.ranked("db"))
+	}
+}
+
+func TestAQuietBystanderNeverEndsAnOutageWhoseProbeIsMissing(t *testing.T) {
+	for name, strayAt := range map[string]int{"always served": -1, "an early stray failure": 20, "a late one": 200} {
+		scraper := row("scraper", 1, 0)
+		s := new(scene).flows(60, scraper, row("web", 20, 0)).flows(1, scraper, row("web", 20, 20)).flows(1, row("web", 20, 20))
+		repaired, watch := s.now+501, outage.Watch{Missing: []hop.Window{s.now + 1}}
+		for n := range 500 {
+			if scraper.Bad = 0; n == strayAt {
+				scraper.Bad = 1
+			}
+			if s.repeat(1, outage.Window{Flows: signal(scraper), Watch: watch}); !s.pagesAfter() {
+				t.Errorf("%s: no page after %d windows, and %+v has ended", name, n, s.ended)
+				break
+			}
+		}
+		if s.flows(5, scraper, row("web", 20, 0)); s.state.GoesOn() || len(s.ended) != 1 || s.ended[0].Until > repaired {
+			t.Errorf("%s: once the victim is served, %+v has ended", name, s.ended)
+		}
+	}
+}
