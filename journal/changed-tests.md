@@ -401,3 +401,8 @@ After that reading, `TestANodeAmongAnotherReleaseSaysSoAndCanGoBack` came to nam
 |---|---|---|---|
 | `TestNginxsErrorLogGivesNoRequestAndLosesNone` | A whole request's line on standard error is an error, and no remark | [Its loss is reported](bugs/ledges-4.md) | It still gives no request |
 | `TestNginxBlamesTheServerThatMadeTheStatus` | A reset while the client is behind is interrupted, and no error | [The reply may have been whole](bugs/ledges-5.md) | **Weaker** in that a true break by a reset only warns |
+| The model of the join, in `requests_test.go` | A line with no upstream has no owner once its backend's lease has ended | [Its last answerer may be another tenant](bugs/ledges-1.md) | As exact, but it expects the known issue chimes-8 |
+
+A tester who wrote none of them accepted these three. The first no longer pins the reason of the error. The same tester found the named version in `release_test.go`
+and the version in the first tick of `fence_test.go` as strict, and the fault check's weighing of a path once stricter.
+The assertion that no outage gets milder had been eased by more than [a fix](bugs/gongs-3.md) needed, and is as it was again.

@@ -23,7 +23,7 @@ is taken whenever it is no milder. So severity no longer asks which sources are 
 - The good calls from before the onset are left out, by taking the part of the first window that would have its failures at the later rate. Leaving out all its good calls would double a mild outage's share. Leaving out the window would lose a breaker's only burst.
 - A caller that was served while others failed can't end the outage by itself. A scraper did, behind a virtual IP, where failures have no port.
 - Machines' good checks are no part of the share. A machine's failures are exempt only until a middlebox has taken its call in.
-- Exempt failures stand in for no others ([gongs-2](bugs/gongs-2.md)), and good calls by a new way count too ([gongs-3](bugs/gongs-3.md)).
+- Exempt failures stand in for no others ([gongs-2](bugs/gongs-2.md)). Counting good calls by a new way lost pages, and [was undone](bugs/gongs-3.md).
 
 Two other rules were thought through and not built. Measuring only in windows with victims' calls leaves the breaker beside a busy caller. Capping the dilution of all victims
 together hands a silent victim's weight to a small one, which then pages after the large one has recovered.

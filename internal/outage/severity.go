@@ -10,10 +10,10 @@ import (
 )
 
 // An outage's severity is the share of the service's calls that its members' bad ones have, in its latest stretch.
-// Invariant: once it could have paged, that falls only by its members' good calls, or their callers' by a new way. They may back off, give up or go
+// Invariant: once it could have paged, that falls only by its members' good calls. They may back off, give up or go
 // unseen, and others may call more, and none of that says that they would now be served.
 
-// The stretch has calmFor windows and stretchCalls calls, as far as the outage and maxCells allow.
+// The stretch has calmFor windows and stretchCalls calls besides machines' good ones, as far as the outage and maxCells allow.
 // It has no more than shortStretch windows if those have fewestCalls.
 const stretchCalls, shortStretch, fewestCalls = 2000, 30, 100
 
@@ -26,7 +26,7 @@ func (j *judging) advanceStretch(o *open) {
 		o.Stretch = with(o.Stretch, cell{At: j.w.At, Before: j.before, Count: Count{Calls: j.goodChecks()}})
 	}
 	for len(o.Stretch) > calmFor {
-		calls := j.Total.minus(o.Stretch[1].Before).Calls
+		calls := j.Total.minus(o.Stretch[1].Before).Calls - sum(o.Stretch[1:]).Calls
 		if len(o.Stretch) <= maxCells && calls < stretchCalls && (len(o.Stretch) <= shortStretch || calls < fewestCalls) {
 			break
 		}
@@ -34,19 +34,14 @@ func (j *judging) advanceStretch(o *open) {
 	}
 }
 
-// goodChecks counts machines' good calls of this window, but for those that a middlebox has taken in.
+// goodChecks counts machines' good calls of this window.
 func (j *judging) goodChecks() (good int64) {
 	for i := range j.Paths {
 		if c, ok := j.Paths[i].now(j.w.At); ok && j.Paths[i].isMachine() {
 			good += c.Calls - c.Bad
 		}
 	}
-	for i := range j.signal.Rows {
-		if r := &j.signal.Rows[i]; r.TakenIn && r.isMachine() && find(j.Paths, r.Path) != nil {
-			good -= r.Calls - r.Bad
-		}
-	}
-	return max(good, 0)
+	return good
 }
 
 // hitShare returns the part of this window's calls that the members of any outage have made.
@@ -117,7 +112,7 @@ func (j *judging) sinceOnset(o *open, members []*path) tally {
 // measure takes an outage's latest stretch for its severity, unless that is milder than its members' good calls make the last.
 // Only [Rank] knows whose failures count, so in a grave outage none may stand in for another's: each victim keeps the greater of its two weights.
 func (j *judging) measure(o *open, members []*path) {
-	latest, moved := j.sinceOnset(o, members), j.servedByNewWays(o)
+	latest := j.sinceOnset(o, members)
 	o.MostHit = max(o.MostHit, j.hitShare())
 	for i, p := range members {
 		own := latest.members[i]
@@ -126,8 +121,6 @@ func (j *judging) measure(o *open, members []*path) {
 			p.Recent = own.scaled(o.Recent, latest.calls)
 		case c.Bad < c.Calls:
 			p.Recent = p.Recent.easedBy(own)
-		case c.Calls == 0 && len(moved) > 0 && !j.w.of(j.kind).hides(p.Last):
-			p.Recent.Bad = max(0, p.Recent.Bad-p.movedCalls(moved))
 		}
 	}
 	kept := Count{o.Recent, recentBad(members)}
@@ -196,9 +189,7 @@ func (j *judging) assertNoMilder(before *detector) {
 		o := &before.Open[i]
 		servesMember := func(r Row) bool {
 			p := find(before.Paths, r.Path)
-			sharesCaller := func(m *path) bool { return m.Relay || m.Caller == r.Caller }
-			mayBeNewWay := p == nil || p.Relay || p.Through.First == 0 || p.Through.First > o.Since
-			return r.Bad < r.Calls && (o.Wide || mayBeNewWay && (r.Relay || slices.ContainsFunc(before.members(o.ID), sharesCaller)) || p != nil && p.Outage == o.ID)
+			return r.Bad < r.Calls && (o.Wide || p != nil && p.Outage == o.ID)
 		}
 		logMayServe := j.kind != Errors && len(j.w.Errors.Rows) > 0
 		if !o.Grave || o.Recovering || o.Kind == ClosedPort || logMayServe || slices.ContainsFunc(j.signal.Rows, servesMember) {

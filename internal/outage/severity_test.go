@@ -159,30 +159,13 @@ func TestAnEarlierExemptShareDoesNotMakeAMildOutagePage(t *testing.T) {
 	}
 }
 
-func TestAPageGoesOnceItsVictimIsServedByANewWay(t *testing.T) {
-	// A window has web's calls through each of two gateways. The first fails them once it is broken.
-	window := func(broken bool, calls ...int64) (w outage.Window) {
-		for i, gateway := range []string{"gw-a", "gw-b"} {
-			if calls[i] == 0 {
-				continue
-			}
-			entry, relay := row("web", calls[i], 0), row(gateway, calls[i], 0)
-			if entry.Via = gateway; broken && i == 0 {
-				relay.Bad = relay.Calls
-			}
-			relay.Relay, relay.Behind = true, []outage.Entry{{Path: entry.Path, Calls: calls[i]}}
-			w.Flows.Rows, w.Refusals.Rows = append(w.Flows.Rows, relay), append(w.Refusals.Rows, entry)
-		}
-		w.Flows.Rows = append(w.Flows.Rows, row("other", 50, 0))
-		return w
-	}
-	for name, c := range map[string]struct {
-		before, after int64
-		pages         int
-	}{"it has moved": {0, 100, 0}, "it had that way before": {100, 100, 1}, "it only tries that way": {0, 2, 1}} {
-		s := new(scene).repeat(30, window(false, 100, c.before)).repeat(12, window(true, 100, c.before)).repeat(20, window(true, 0, c.after))
-		if all := s.ranked("db"); len(paging(all)) != c.pages {
-			t.Errorf("%s: it has %+v", name, all)
+func TestChecksDoNotShortenTheStretchOfAQuietCaller(t *testing.T) {
+	checks, bot := row("node:n1", 600, 0), row("bot", 100, 100)
+	s := new(scene).flows(30, row("bot", 100, 0), row("web", 3, 0), checks).flows(20, bot, row("web", 3, 0), checks)
+	for round := range 20 {
+		s.flows(3, bot, row("web", 3, 2), checks).flows(3, bot, row("web", 3, 1), checks).flows(1, bot, row("web", 3, 0), checks)
+		if all := s.ranked("db"); round >= 5 && len(paging(all, "bot")) != 1 {
+			t.Fatalf("in round %d it has %+v", round, all)
 		}
 	}
 }

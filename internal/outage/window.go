@@ -65,8 +65,6 @@ type Row struct {
 	Upstream uint32
 	// Declined means that the bad calls are errors of a middlebox that tried no backend, and was not seen to lack one.
 	Declined bool
-	// TakenIn means that the service is a middlebox, and that the good calls were for a backend of its.
-	TakenIn bool
 
 	// Behind is set if the row is a middlebox's relay. It has the calls that went into the
 	// middlebox for this service, in order. The count is zero if no attempt to relay them was seen.

@@ -6,8 +6,11 @@
 
 **Cause.** Only a path's own good calls eased it, and the old path had none.
 
-**Fix.** Once all who failed by a silent path are served by ways that they did not have before, each such call makes up for a bad one. They must make a quarter of their earlier calls, so that a check is no failover. The outage stays as a warning for the idle hour.
+**Tried** in f46698f3. Once all who failed by a silent path were served by ways that they did not have before, each such call made up for a bad one. They had to make a quarter of their earlier calls.
 
-**Left.** The page stays if the caller had the other way before, since it may have backed off from one that it still needs. It also stays while the old path has failing calls, such as its gateway's health checks, or while its probe may be missing.
+**Undone,** since a tester then lost the page in four ways, and a needless page is better. 30% of a caller moved while the rest had an open breaker (chimes-3). A failover was rolled back (chimes-4).
+Good calls to another port counted (chimes-5), and so did the health checks of a gateway that relayed nothing (chimes-6).
 
-**Test.** `TestAPageGoesOnceItsVictimIsServedByANewWay` in `internal/outage`.
+**To try next.** Ease a path only while it has not failed since the new way's first good call, give its weight back if it fails again, and want the failing port.
+
+**Test.** The bug is open, with a script in `test/known`. Those of chimes-3 to chimes-6 are in its `fixed.txt`.

@@ -6,6 +6,8 @@
 
 **Cause.** At the middlebox itself, forwarded clients were taken for a machine's checks, and left out of the share.
 
-**Fix.** A row says whether the middlebox took its calls in for a backend, and those count. Checks of its other ports still don't, and nor do a machine's flows into a proxy that has no route.
+**Tried** in f46698f3. A row said whether the middlebox took its calls in for a backend, and those counted.
 
-**Test.** `TestAMachinesCallsThatAGatewayTakesInAreNoChecks` in `internal/outage/observe`.
+**Undone,** since machines' checks of a routed port then hid a gateway that refused its only caller (chimes-7). The route alone does not show that a call was relayed.
+
+**Test.** The bug is open, with a script in `test/known`. That of chimes-7 is in its `fixed.txt`.

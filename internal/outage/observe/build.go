@@ -283,7 +283,6 @@ func (b *builder) addFlows(p *collapse.Path, c *intendedPath, caller hop.Party, 
 	for _, service := range c.dialled() {
 		port, _ := b.portAt(service, p.Entry.Service(), p.Port)
 		r := b.pathRow(service, caller, port, n)
-		r.takenIn = len(c.boxes) > 0 && len(c.ends) > 0
 		if c.virtualIP != 0 { // Its route says that the port should answer.
 			r.port, r.behind = 0, index(c.virtualIP)+1
 		}
@@ -545,7 +544,7 @@ func (b *builder) addRequests(p *collapse.Path, caller hop.Party, n outage.Count
 		b.rows = append(b.rows, r)
 	}
 	if p.Via != "" {
-		b.rows = append(b.rows, row{Count: outage.Count{Calls: n.Calls}, signal: requests, service: index(p.Via.At(0)), caller: r.caller, relay: r.relay, takenIn: true})
+		b.rows = append(b.rows, row{Count: outage.Count{Calls: n.Calls}, signal: requests, service: index(p.Via.At(0)), caller: r.caller, relay: r.relay})
 	}
 }
 

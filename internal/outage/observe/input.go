@@ -63,9 +63,9 @@ type row struct {
 	behind index
 	// The port of entries into a middlebox's relay to another is how many stops of via are their path. The rest lie beyond.
 	// That of requests is ownRequests, or 0 if they only passed through their service.
-	port, relayPort                  uint16
-	signal                           signal
-	relay, released, parked, takenIn bool
+	port, relayPort         uint16
+	signal                  signal
+	relay, released, parked bool
 }
 
 // An Input has the counts and facts of the windows [At, End). It is longer than one only if they are empty, or are kept by the hour. It is immutable.
@@ -131,11 +131,11 @@ func (in *Input) shareOf(name Name) share {
 type packedRows []byte
 
 // A packed row begins with its signal and these flags. Its caller follows, then its other indexes and ports if it is detailed, and its count.
-const signalBits, relayFlag, releasedFlag, detailedFlag, parkedFlag, takenInFlag = 7, 8, 16, 32, 64, 128
+const signalBits, relayFlag, releasedFlag, detailedFlag, parkedFlag = 7, 8, 16, 32, 64
 
 func (p packedRows) with(r *row) packedRows {
 	detailed := r.via|r.behind != 0 || r.port|r.relayPort != 0
-	p = append(p, byte(uint64(r.signal)|packed.Bit(r.relay)*relayFlag|packed.Bit(r.released)*releasedFlag|packed.Bit(detailed)*detailedFlag|packed.Bit(r.parked)*parkedFlag|packed.Bit(r.takenIn)*takenInFlag))
+	p = append(p, byte(uint64(r.signal)|packed.Bit(r.relay)*relayFlag|packed.Bit(r.released)*releasedFlag|packed.Bit(detailed)*detailedFlag|packed.Bit(r.parked)*parkedFlag))
 	if p = binary.LittleEndian.AppendUint32(p, r.caller); detailed {
 		p = binary.LittleEndian.AppendUint64(p, uint64(r.via)|uint64(r.behind)<<32)
 		p = binary.LittleEndian.AppendUint32(p, uint32(r.port)|uint32(r.relayPort)<<16)
@@ -148,7 +148,7 @@ func (p packedRows) all(yield func(*row) bool) {
 	var r row
 	for len(p) > 0 {
 		flags := p[0]
-		r = row{signal: signal(flags & signalBits), relay: flags&relayFlag != 0, released: flags&releasedFlag != 0, parked: flags&parkedFlag != 0, takenIn: flags&takenInFlag != 0, caller: binary.LittleEndian.Uint32(p[1:])}
+		r = row{signal: signal(flags & signalBits), relay: flags&relayFlag != 0, released: flags&releasedFlag != 0, parked: flags&parkedFlag != 0, caller: binary.LittleEndian.Uint32(p[1:])}
 		if p = p[5:]; flags&detailedFlag != 0 {
 			r.via, r.behind, r.port, r.relayPort = binary.LittleEndian.Uint32(p), binary.LittleEndian.Uint32(p[4:]), binary.LittleEndian.Uint16(p[8:]), binary.LittleEndian.Uint16(p[10:])
 			p = p[12:]

@@ -92,7 +92,7 @@ func (p *packing) addSums(rows []row) {
 		switch {
 		case i+1 < len(rows) && r.compare(&rows[i+1]) == 0:
 			rows[i+1].Calls, rows[i+1].Bad = rows[i+1].Calls+r.Calls, rows[i+1].Bad+r.Bad
-			rows[i+1].parked, rows[i+1].takenIn = rows[i+1].parked && r.parked, rows[i+1].takenIn || r.takenIn
+			rows[i+1].parked = rows[i+1].parked && r.parked
 		case r.Calls > 0 || r.signal == answered:
 			p.rows, p.count = p.rows.with(r), p.count+1
 			if n := len(p.released); r.released && (n == 0 || p.released[n-1] != r.service) {

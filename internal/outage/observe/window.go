@@ -53,7 +53,6 @@ func (in *Input) call(c *call, service *party, r *row) {
 		c.RejectedAt = in.parties[r.behind-1].Service
 	}
 	c.Relay, c.RelayPort, c.Parked, c.Declined = r.relay, r.relayPort, r.parked, r.signal == requests && service.Logs
-	c.TakenIn = r.takenIn
 }
 
 // splitWay returns a way's first n stops, and those after the next as an entry's Onward.
