@@ -26,7 +26,10 @@ func (j *judging) advanceStretch(o *open) {
 		o.Stretch = with(o.Stretch, cell{At: j.w.At, Before: j.before, Count: Count{Calls: j.goodChecks()}})
 	}
 	for len(o.Stretch) > calmFor {
-		calls := j.Total.minus(o.Stretch[1].Before).Calls - sum(o.Stretch[1:]).Calls
+		calls := j.Total.minus(o.Stretch[1].Before).Calls
+		if o.Stretch[0].At > o.Since { // The first has machines' good calls that were never counted, so it goes as soon as it may.
+			calls -= sum(o.Stretch[1:]).Calls
+		}
 		if len(o.Stretch) <= maxCells && calls < stretchCalls && (len(o.Stretch) <= shortStretch || calls < fewestCalls) {
 			break
 		}

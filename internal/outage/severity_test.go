@@ -169,3 +169,10 @@ func TestChecksDoNotShortenTheStretchOfAQuietCaller(t *testing.T) {
 		}
 	}
 }
+
+func TestChecksFromBeforeAnOutageWasFoundDoNotDelayItsPage(t *testing.T) {
+	checks := row("node:n1", 600, 0)
+	if all := new(scene).flows(30, checks, row("web", 2, 0)).flows(10, checks, row("web", 2, 2)).ranked("db"); len(paging(all)) != 1 {
+		t.Errorf("it has %+v", all)
+	}
+}

@@ -6,6 +6,6 @@
 
 **Cause.** The checks counted towards the 2,000 calls of an outage's stretch, and not towards its share. So the stretch had three windows, whose few failures were put down to chance.
 
-**Fix.** They count towards neither. All 20 paged, in two runs.
+**Fix.** They count towards neither, once the stretch has lost its first cell. That has the checks from before the outage was found, which nobody counted, and keeping it delayed other pages by minutes.
 
-**Test.** `TestChecksDoNotShortenTheStretchOfAQuietCaller` in `internal/outage`.
+**Test.** `TestChecksDoNotShortenTheStretchOfAQuietCaller` and `TestChecksFromBeforeAnOutageWasFoundDoNotDelayItsPage` in `internal/outage`.
