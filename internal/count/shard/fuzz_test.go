@@ -14,8 +14,11 @@ import (
 
 func FuzzDecodePart(f *testing.F) {
 	edge := Edge{Pair: NewPair(cart, checkout), Via: collapse.NewVia(gatewayID), Counts: Counts{Total: hop.Count{Flows: 9, Failed: 1}.In(day), Provisional: 2}, Confirmed: true}
-	f.Add((&Part{Edges: []Edge{edge}, Links: LinksOf([]Edge{edge}), Hops: []Hop{{Key: 7}},
-		Vouched: []PairPath{{Pair: 1}, {Pair: 5}}, Points: []hop.Count{{Flows: 4}, {}}, Earlier: []Sighting{{Pair: 3, Last: day}}}).Append(nil, compat.Newest))
+	seed := Part{Edges: []Edge{edge}, Links: LinksOf([]Edge{edge}), Hops: []Hop{{Key: 7}},
+		Vouched: []PairPath{{Pair: 1}, {Pair: 5}}, Points: []hop.Count{{Flows: 4}, {}}, Earlier: []Sighting{{Pair: 3, Last: day}}}
+	for v := oldestRead; v <= newestRead; v++ {
+		f.Add(seed.Append(nil, v))
+	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		part, err := DecodePart(data)
 		if err != nil {

@@ -411,7 +411,7 @@ func (tr *trial) checkBusiest(q Question, parts []Part) {
 	q.Limit, q.Whole = 1+tr.random.IntN(5), []hop.ServiceID{proxyID}
 	name := func(p hop.Party) string { return tr.table.Name(p.Service()) }
 	for i, s := range tr.shards {
-		want := Part{Totals: parts[i].Totals, Parties: []hop.Party{}}
+		want := Part{Totals: parts[i].Totals}
 		first := func(all []Hop, unlisted *Unlisted) (listed []Hop) {
 			all, left := slices.Clone(all), q.Limit
 			slices.SortStableFunc(all, func(a, b Hop) int {
