@@ -116,7 +116,7 @@ func (m *Machine) Bridge(address string) Bridge {
 	name := fmt.Sprint("br", m.bridges)
 	m.bridges++
 	m.Run("ip link add " + name + " address 02:00:00:00:00:01 up type bridge")
-	m.Run("ip address add " + address + " dev " + name)
+	m.addAddress(address, name)
 	return Bridge{m, name, netip.MustParsePrefix(address)}
 }
 
@@ -125,9 +125,20 @@ func (b Bridge) Join(address string) *Machine {
 	b.machine.t.Helper()
 	g := b.machine.plug()
 	b.machine.Run("ip link set " + g.name + " master " + b.name)
-	g.Run(fmt.Sprintf("ip address add %s/%d dev eth0", address, b.address.Bits()))
+	g.addAddress(fmt.Sprintf("%s/%d", address, b.address.Bits()), "eth0")
 	g.Run("ip route add default via " + b.address.Addr().String())
 	return g
+}
+
+// addAddress gives a link an address that can be bound at once.
+// Without nodad, an IPv6 address is tentative until a kernel worker has run, even where accept_dad is 0.
+func (m *Machine) addAddress(prefix, link string) {
+	m.t.Helper()
+	line := "ip address add " + prefix + " dev " + link
+	if strings.Contains(prefix, ":") {
+		line += " nodad"
+	}
+	m.Run(line)
 }
 
 // plug returns a new machine whose eth0 leads to this one.
@@ -145,9 +156,9 @@ func (m *Machine) Guest(address string) *Machine {
 	if strings.Contains(address, ":") {
 		gateway, bits = "fd00::fe", "/128"
 	}
-	m.Run("ip address add " + gateway + bits + " dev " + g.name)
+	m.addAddress(gateway+bits, g.name)
 	m.Run("ip route add " + address + " dev " + g.name)
-	g.Run("ip address add " + address + bits + " dev eth0")
+	g.addAddress(address+bits, "eth0")
 	g.Run("ip route add default via " + gateway + " dev eth0 onlink")
 	return g
 }
