@@ -90,6 +90,7 @@ func (r *reading) addFarVictims(found farVictims) {
 		return
 	}
 	r.outages = slices.Clone(r.outages)
+	clients := relayClients{}
 	for i := range r.outages {
 		o := &r.outages[i]
 		o.Victims = slices.Clip(o.Victims)
@@ -98,13 +99,14 @@ func (r *reading) addFarVictims(found farVictims) {
 			if !is {
 				continue
 			}
-			known := behindOf(o, &v)
+			known := clients.behind(o, &v)
 			for _, far := range found[relay].Victims {
 				if !slices.ContainsFunc(known, func(k *outage.Victim) bool {
 					return k.Caller == far.Caller && k.Region == far.Region && k.Via == far.Via
 				}) {
 					r.miss(r.learnNames(namesOf(&far)))
 					o.Victims, o.Coarse = append(o.Victims, far), o.Coarse || found[relay].Coarse
+					clients.add(o, &far)
 				}
 			}
 		}

@@ -50,7 +50,7 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 			if view != nil && view.Prompt && !view.Meets(judge.Need{Settled: need.Settled, Final: need.Final}) { // Settling shows it new paths.
 				r.asOf = min(r.asOf, view.WholeAsOf)
 			}
-			r.outages, r.unjudged = r.recordsOf(view), whyUnjudged(view, need, r.question.From, r.question.To)
+			r.judgedBy, r.outages, r.unjudged = view, r.recordsOf(view), whyUnjudged(view, need, r.question.From, r.question.To)
 			if why := r.whyIncomplete(view); r.selection != nil {
 				r.unjudged = cmp.Or(r.unjudged, why)
 			} else if r.unjudged == "" {
@@ -116,7 +116,7 @@ func (p *plan) selected() *Selection {
 
 func (r *reading) recordsOf(view *judge.View) (found []outage.Ranked) {
 	s := r.selected()
-	records := view.During(s.From, s.To)
+	records := view.Select(s.From, s.To, r.mayBearOn(view))
 	if len(s.Services) > 0 {
 		records = slices.DeleteFunc(records, func(o outage.Record) bool { return slices.Contains(s.Services, o.Service) })
 		for _, service := range s.Services {

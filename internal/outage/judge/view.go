@@ -102,12 +102,12 @@ func (v *View) Backlog() time.Duration {
 
 // During returns the outages that overlap the windows [from, to), ongoing ones too.
 func (v *View) During(from, to hop.Window) []outage.Record {
-	return v.pick(from, to, func(*outage.Record) bool { return true })
+	return v.Select(from, to, func(*outage.Record) bool { return true })
 }
 
 // Of is During for one service.
 func (v *View) Of(service string, from, to hop.Window) []outage.Record {
-	return v.pick(from, to, func(r *outage.Record) bool { return r.Service == service })
+	return v.Select(from, to, func(r *outage.Record) bool { return r.Service == service })
 }
 
 // Ongoing returns the outages that have not ended.
@@ -115,7 +115,8 @@ func (v *View) Ongoing() []outage.Record {
 	return v.During(hop.Forever.Window(), hop.Forever.Window())
 }
 
-func (v *View) pick(from, to hop.Window, wanted func(*outage.Record) bool) (found []outage.Record) {
+// Select is During for the outages that are wanted. It copies and sorts no others.
+func (v *View) Select(from, to hop.Window, wanted func(*outage.Record) bool) (found []outage.Record) {
 	if v == nil {
 		return nil
 	}
