@@ -43,6 +43,19 @@ until it is served or expected. The recent counts of a victim at a virtual IP or
 Final outages still equal a recomputation's. Parked rows are only in windows that are judged again, and the other rules are the same in both. The only new stored field is `MostHit` ([gongs-1](bugs/gongs-1.md)), and
 the cells of an outage's stretch now use their count, which 0.6.0 leaves at zero and ignores.
 
+## 4. A cause needs calls that link it
+
+*An outage takes another's page only if that one's own workloads failed to reach it, at that time, and if that could give such failures.*
+
+- **Own workloads.** The victim's region must be that of the outage which is explained.
+- **At that time.** A victim has its last bad call. If that came over a minute before its own outage, it explains no page. This holds only while that outage fails, since a later try would otherwise change a final outage's cause.
+- **Such failures.** A gateway takes calls in whether or not it has a backend. A proxy may refuse the calls for a backend that is gone, but not those for others that are ready.
+
+A cause explains what began with any of its rises: its start, the time at which it got worse, and the start of the first outage that it took over from.
+The other way round was not built: if any rise of the victim's would do, a service that died by itself would stay explained by the mild outage that it had before.
+
+**Cost.** A caller that gave up, and fails minutes later as its cache runs out, pages too. So does a gateway whose own readiness depends on a backend.
+
 ## Measured
 
 `go test ./internal/outage/observe -run SeveralFaults -v -first-world 30000 -worlds 2000` plays random graphs with two or three faults through `observe.Read`. They have breakers, scrapers,

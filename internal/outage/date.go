@@ -1,6 +1,7 @@
 package outage
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -187,7 +188,7 @@ func (j *judging) split(o *open) bool {
 	j.end(o, Shifted, cells[first])
 	if o = j.openSince(cells[first].At, cells[first:]); o == nil || o.Ending != Ongoing || floor == 0 {
 		o = j.begin(old.Kind, cells[first:], old.Usual)
-		o.Fresh, o.Sure, o.Wide, o.Floor, o.Split = old.Fresh, old.Sure, old.Wide, floor, true
+		o.Fresh, o.Sure, o.Wide, o.Floor, o.Split, o.Began = old.Fresh, old.Sure, old.Wide, floor, true, cmp.Or(old.Began, old.Since)
 	}
 	for i, p := range members {
 		p.Cells, p.Cleared = later[i], cells[first].At-1

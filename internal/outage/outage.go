@@ -74,6 +74,8 @@ type Outage struct {
 	Dark bool
 	// Worse is the window in which it last became far worse, or 0.
 	Worse hop.Window
+	// Began is the start of the first of the outages that have shifted into this one, or 0.
+	Began hop.Window `cbor:",omitempty"`
 	// Fresh means that no window has ended since the first that showed it, or that late leases may well withdraw it, and Recovering that
 	// it goes on only because its good calls have yet to last long enough.
 	Fresh, Recovering bool
@@ -112,6 +114,8 @@ type Victim struct {
 	Count
 	// Recent has those of the outage's latest stretch. For a relay it includes the calls that it did not attempt.
 	Recent Count
+	// LastBad is the latest window in which its calls went wrong, until it or its relay has left the outage. It is 0 if not known.
+	LastBad hop.Window `cbor:",omitempty"`
 	// Ports has, in order, up to maxPorts of those at which it has had bad calls: the latest while it goes on, and no strays' beside others.
 	Ports []uint16
 	// RejectedAt is the latest virtual IP or proxy at which its calls have failed, if any has.

@@ -166,6 +166,7 @@ func findCauses(outages []Ranked, byService map[string][]int, expected func(stri
 	causes := map[int][]int{}
 	// ownFaults has, for each service that seems cut off, the outages of services that only it fails to reach.
 	ownFaults := map[int][]int{}
+	refusing := refusersOfReadyBackends(outages)
 	link := func(cause, effect int) {
 		if outages[cause].mayExplain(&outages[effect]) {
 			causes[effect] = append(causes[effect], cause)
@@ -186,9 +187,12 @@ func findCauses(outages []Ranked, byService map[string][]int, expected func(stri
 				continue
 			}
 			for _, effect := range byService[v.Caller] {
-				if outages[effect].isCutOffFrom(o) {
+				switch own := &outages[effect]; {
+				case own.Region != v.Region: // It is a namesake's.
+				case own.isCutOffFrom(o):
 					ownFaults[effect] = append(ownFaults[effect], i)
-				} else if lastsFor(v.Until, &outages[effect]) && !v.Served && !o.isHarmless(v, expected) {
+				case own.refusesByItself(o, refusing):
+				case v.failsDuring(own) && !v.Served && !o.isHarmless(v, expected):
 					link(i, effect)
 				}
 			}
@@ -196,6 +200,32 @@ func findCauses(outages []Ranked, byService map[string][]int, expected func(stri
 	}
 	linkOwnFaults(outages, ownFaults, link)
 	return causes
+}
+
+// failsDuring reports whether a victim's calls went wrong in the time of an outage of its own. Calls that stopped before that explain no page.
+func (v *Victim) failsDuring(own *Ranked) bool {
+	stoppedEarlier := own.isFailing() && v.LastBad != 0 && v.LastBad < own.latestRise()-explainsBefore
+	return lastsFor(v.Until, own) && !stoppedEarlier
+}
+
+// refusersOfReadyBackends returns, for each middlebox, the services with ready workloads whose calls it is refusing.
+func refusersOfReadyBackends(outages []Ranked) map[string][]string {
+	refusing := map[string][]string{}
+	for i := range outages {
+		o := &outages[i]
+		for n := 0; o.Kind == Refused && o.Until == 0 && !o.Unready && n < len(o.Victims); n++ {
+			if box, _, _ := strings.Cut(o.Victims[n].Via, "\n"); !slices.Contains(refusing[box], o.Service) {
+				refusing[box] = append(refusing[box], o.Service)
+			}
+		}
+	}
+	return refusing
+}
+
+// refusesByItself reports whether a middlebox's failed flows are not for want of a backend. A gateway takes calls in without one, and a proxy refuses only that one's.
+func (r *Ranked) refusesByItself(backend *Ranked, refusing map[string][]string) bool {
+	refusesOthers := r.Until == 0 && slices.ContainsFunc(refusing[r.Service], func(s string) bool { return s != backend.Service })
+	return r.Kind == FailedFlows && (r.Role == hop.Gateway || refusesOthers)
 }
 
 // linkOwnFaults makes a service that is cut off the cause of those outages. With one such callee both stay roots, since a dead service's exporter may still answer.
@@ -216,10 +246,15 @@ func (r *Ranked) mayExplain(effect *Ranked) bool {
 	return (r.Critical || wasCritical) && lastsFor(r.Until, effect) && !effect.Many && r.Service != effect.Service && effect.follows(r)
 }
 
+// follows reports whether an outage's latest rise came with any of a cause's, so that a cause whose level shifts goes on explaining it.
 func (r *Ranked) follows(cause *Ranked) bool {
-	lag := max(r.Since, r.Worse) - max(cause.Since, cause.Worse)
-	return lag >= -explainsBefore && lag <= explainsAfter
+	return slices.ContainsFunc([]hop.Window{cause.Began, cause.Since, cause.Worse}, func(rise hop.Window) bool {
+		lag := r.latestRise() - rise
+		return rise != 0 && lag >= -explainsBefore && lag <= explainsAfter
+	})
 }
+
+func (o *Outage) latestRise() hop.Window { return max(o.Since, o.Worse) }
 
 // findSuspects sets OrRoot. journal/outage-limits.md has the two histories of each case.
 func findSuspects(outages []Ranked, byService map[string][]int, expected func(string, Victim) bool) {

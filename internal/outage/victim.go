@@ -14,7 +14,8 @@ const spared = 2 * slight
 type hurt struct {
 	Since hop.Window
 	Count
-	Behind []hit
+	LastBad hop.Window `cbor:",omitempty"`
+	Behind  []hit
 }
 
 // A hit has the calls of a path behind a relay. Until is the end of their last window if nearly all of the relay's went wrong in that, or else 0.
@@ -25,6 +26,8 @@ type hit struct {
 	Struck bool
 	// Erred is the end of the last such window in which a log shows more errors of theirs than usual, or 0.
 	Erred hop.Window
+	// LastBad is the last such window.
+	LastBad hop.Window `cbor:",omitempty"`
 }
 
 // erredFor is how many windows a client stays hit after its last errors, behind a relay that serves it.
@@ -97,6 +100,9 @@ func (h hurt) plus(cells []cell) *hurt {
 		if h.Count = h.Count.plus(c.seen()).plus(Count{Calls: c.Elsewhere}); c.Relay != nil {
 			h.Behind = withHits(h.Behind, c)
 		}
+		if c.Bad > 0 {
+			h.LastBad = c.At
+		}
 	}
 	return &h
 }
@@ -108,12 +114,15 @@ func withHits(hits []hit, c cell) []hit {
 		for len(hits) > 0 && hits[0].Compare(e.Path) < 0 {
 			all, hits = append(all, hits[0]), hits[1:]
 		}
-		h := hit{Entry: e, Struck: c.Bad > 0}
+		h := hit{Entry: e}
+		if c.Bad > 0 {
+			h.Struck, h.LastBad = true, c.At
+		}
 		if slices.Contains(c.Relay.Erred, e.Path) {
 			h.Erred = c.At + 1
 		}
 		if len(hits) > 0 && hits[0].Path == e.Path {
-			h.Struck, h.Erred = h.Struck || hits[0].Struck, max(h.Erred, hits[0].Erred)
+			h.Struck, h.Erred, h.LastBad = h.Struck || hits[0].Struck, max(h.Erred, hits[0].Erred), max(h.LastBad, hits[0].LastBad)
 			h.Calls, h.Onward, hits = h.Calls+hits[0].Calls, cmp.Or(h.Onward, hits[0].Onward), hits[1:]
 		}
 		if c.share() >= maxLevel {
@@ -145,7 +154,7 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 	all := p.Hurt.plus(p.Cells)
 	victims := []Victim{{Path: p.Path, Since: all.Since, Until: until, Count: all.Count, Ports: p.ports(), RejectedAt: p.RejectedAt, Upstream: p.Upstream, Released: p.Released != 0 && p.Released >= all.Since}}
 	if until == 0 {
-		victims[0].Recent, victims[0].Calls = p.Recent, all.Calls+p.Elsewhere
+		victims[0].Recent, victims[0].Calls, victims[0].LastBad = p.Recent, all.Calls+p.Elsewhere, all.LastBad
 		if len(p.RecentPorts) > 0 {
 			victims[0].Ports = p.RecentPorts
 		}
@@ -157,7 +166,7 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 			continue
 		}
 		v := Victim{Path: e.Path, Since: all.Since, Until: until, Count: Count{Calls: e.Calls}, Behind: true, Onward: e.Onward, Served: served}
-		v.RelayPort = p.RelayPort
+		v.RelayPort, v.LastBad = p.RelayPort, min(e.LastBad, victims[0].LastBad)
 		if until < end && e.Until != 0 { // The relay's end is not the outage's, and may be only that of its other callers.
 			v.Until = e.Until
 		}

@@ -148,6 +148,7 @@ func TestRegionsRecordsAreJoinedAndRankedAfterTheMerge(t *testing.T) {
 	}
 	f.east.Records = []outage.Record{in("east", recorded("checkout", outage.FailedFlows, 7200, 0, "search")), in("east", recorded("cart", outage.FailedFlows, 7190, 0, "web"))}
 	f.west.Records = []outage.Record{in("west", recorded("checkout", outage.FailedFlows, 7210, 0, "cart"))}
+	f.west.Records[0].Victims[0].Region = "east"
 	e := New(Config{Node: f.east, Host: f.east, Fleet: f})
 	a := outagesOf(t, e, OutageFilter{})
 	want(t, showOutages(a), "[checkout 7210-0 200/200 critical victims=2 pages; cart 7190-0 100/100 critical victims=1 by[checkout];]")
