@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math/bits"
+	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -39,8 +40,8 @@ const (
 
 // merge adds delta to t's rows. Rows whose counts fall to zero stay.
 func (m *merger) merge(t *tally, delta []hop.Row) {
-	t.extendIndex()
-	m.update(t, delta)
+	m.inserts = m.inserts[:0]
+	t.place(delta, func(places []uint32, rows []hop.Row) { t.emptied += m.add(t.rows, places, rows) })
 	scarce := t.emptied < gapsEach*len(m.inserts)
 	for inserts := m.inserts; len(inserts) > 0; {
 		n := m.findGaps(t, inserts, scarce)
@@ -59,12 +60,12 @@ func (t *tally) extendIndex() {
 	}
 }
 
-// update makes the changes that find their row, and leaves the rest in m.inserts.
+// place passes on runs of sorted changes, with the number of t's rows that sort before each. Only the newest version may.
 //
 // A window is seldom in the processor's cache. So three runs of changes are under way at once:
 // one's keys are being fetched, the one before it has its counts fetched, and the third is added.
-func (m *merger) update(t *tally, delta []hop.Row) {
-	m.inserts = m.inserts[:0]
+func (t *tally) place(delta []hop.Row, use func(places []uint32, rows []hop.Row)) {
+	t.extendIndex()
 	keys, dense, sparse := t.rows.Keys, len(delta) > len(t.index), len(delta)*sparseFrom < len(t.index)
 	var ring [4][runRows]uint32
 	run := func(i int) ([]hop.Row, []uint32) {
@@ -89,8 +90,45 @@ func (m *merger) update(t *tally, delta []hop.Row) {
 		platform.Prefetch(t.rows.Counts, places)
 
 		rows, places = run(i - 2)
-		t.emptied += m.add(t.rows, places, rows)
+		use(places, rows)
 	}
+}
+
+// lookUp sets each of counts to t's count of the hop of a sorted row. T may be nil.
+func (t *tally) lookUp(counts []hop.Count, rows []hop.Row) {
+	if clear(counts); t == nil {
+		return
+	}
+	rest := counts
+	t.place(rows, func(places []uint32, run []hop.Row) { rest = addFound(rest, t.rows, places, run) })
+	for _, list := range t.amends {
+		lookUpIn(counts, list, rows)
+	}
+}
+
+// lookUpIn is lookUp for a list with no index, and adds to the counts.
+func lookUpIn(counts []hop.Count, list collapse.Hops, rows []hop.Row) {
+	var space [runRows]uint32
+	dense, at := len(rows)*blockKeys > list.Len(), 0
+	for run := range slices.Chunk(rows, runRows) {
+		places := space[:len(run)]
+		if dense {
+			at = seek(places, list.Keys, at, run)
+		} else {
+			locate(places, list.Keys, run)
+		}
+		counts = addFound(counts, list, places, run)
+	}
+}
+
+// addFound adds to the first counts those of a run's hops that are at their places, and returns the others.
+func addFound(counts []hop.Count, list collapse.Hops, places []uint32, run []hop.Row) []hop.Count {
+	for i, at := range places {
+		if int(at) < list.Len() && list.Keys[at] == run[i].Key {
+			counts[i] = counts[i].Plus(list.Counts[at])
+		}
+	}
+	return counts[len(run):]
 }
 
 // fetchBlocks turns the numbers of blocks into the places where they start, and asks for their keys.
@@ -102,7 +140,7 @@ func fetchBlocks(places []uint32, keys []hop.Key) {
 	platform.Prefetch(keys[min(len(keys), blockKeys/2):], places)
 }
 
-// add makes a run of changes at their places, and returns by how many the zeros have grown.
+// add makes those of a run of changes that find their row, and leaves the rest in m.inserts. It returns by how many the zeros have grown.
 func (m *merger) add(to collapse.Hops, places []uint32, rows []hop.Row) (emptied int) {
 	keys, counts := to.Keys, to.Counts[:len(to.Keys)]
 	for i, d := range rows {

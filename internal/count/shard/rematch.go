@@ -3,6 +3,7 @@ package shard
 import (
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/bulk"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
@@ -23,16 +24,20 @@ func (s *state) rematchLocked(w hop.Window, c class, change []hop.Row) {
 	}
 	p := place[0]
 	var next *collapse.Hops
-	seen, ok := place.cursor(w)
-	flows, okFlows := s.live.cursor(w)
-	translated, okTranslated := s.uncounted.find(translatedWitnesses).cursor(w)
-	if ok && okFlows && okTranslated {
-		keys := p.mayChangeMatch(c, change)
-		if len(keys) == 0 && p.unmatched != nil {
-			return
+	var ok [3]bool
+	m := &s.rematcher
+	m.seen, ok[0] = place.resident(w)
+	m.flows, ok[1] = s.live.resident(w)
+	m.translated, ok[2] = s.uncounted.find(translatedWitnesses).resident(w)
+	if !slices.Contains(ok[:], false) {
+		if p.unmatched == nil {
+			m.doubtAll()
+		} else {
+			m.doubt(c, change, p.unmatched.Keys)
 		}
-		next = rematched(p.unmatched, keys, seen, flows, translated)
+		next = m.rematched(p.unmatched)
 	}
+	m.seen, m.flows, m.translated = nil, nil, nil
 	if next == p.unmatched {
 		return
 	}
@@ -45,56 +50,89 @@ func (s *state) rematchLocked(w hop.Window, c class, change []hop.Row) {
 	s.resident += p.weight()
 }
 
-// cursor returns that of a window, or false if its rows are on disk.
-func (ps segments) cursor(w hop.Window) (cursor, bool) {
+// resident returns a window's tally, which is nil if it has no segment. It is false if its rows are on disk.
+func (ps segments) resident(w hop.Window) (*tally, bool) {
 	if ps = ps.in(w, w+1); len(ps) == 0 {
 		return nil, true
 	}
-	return ps[0].cursor(), ps[0].spilled == nil && ps[0].spillFile == nil
+	return &ps[0].tally, ps[0].spilled == nil && ps[0].spillFile == nil
 }
 
-// mayChangeMatch lists the hops that a change may have matched or left unmatched. More flows can only match more.
-func (p *segment) mayChangeMatch(c class, change []hop.Row) (keys []hop.Key) {
-	if p.unmatched == nil {
-		p.amends.visit(collapse.AllKeys, p.rows, func(rows collapse.Hops) { keys = append(keys, rows.Keys...) })
-		return keys
+// A rematcher has the tallies of one window, and memory that it keeps for the next.
+type rematcher struct {
+	seen, flows, translated *tally
+	// doubtful has, in order, the hops to judge again.
+	doubtful    []hop.Row
+	counts      [4][]hop.Count
+	change, sum collapse.Hops
+}
+
+// lookUp returns a tally's counts of some rows' hops, in the nth of its lists.
+func (m *rematcher) lookUp(n int, t *tally, rows []hop.Row) []hop.Count {
+	m.counts[n] = bulk.Grow(m.counts[n][:0], len(rows))[:len(rows)]
+	t.lookUp(m.counts[n], rows)
+	return m.counts[n]
+}
+
+// doubtAll lists every witnessed hop.
+func (m *rematcher) doubtAll() {
+	m.doubtful = m.doubtful[:0]
+	m.seen.amends.visit(collapse.AllKeys, m.seen.rows, func(rows collapse.Hops) { m.doubtful = rows.AppendRows(m.doubtful) })
+}
+
+// doubt lists the hops of a change that were unmatched, or that it may have left so. Those are few, and one search finds them.
+func (m *rematcher) doubt(c class, change []hop.Row, unmatched []hop.Key) {
+	m.doubtful = m.doubtful[:0]
+	if c != witnesses && !slices.ContainsFunc(change, retracts) { // More flows can only match more.
+		for i, k := 0, 0; k < len(unmatched); k++ {
+			for i < len(change) && change[i].Key < unmatched[k] {
+				i++
+			}
+			if i < len(change) && change[i].Key == unmatched[k] {
+				m.doubtful = append(m.doubtful, change[i])
+			}
+		}
+		return
 	}
-	unmatched := p.unmatched.Keys
-	for i := range change {
+	other := m.flows
+	if c != witnesses {
+		other = m.seen
+	}
+	for i, count := range m.lookUp(0, other, change) {
 		row := &change[i]
 		for len(unmatched) > 0 && unmatched[0] < row.Key {
 			unmatched = unmatched[1:]
 		}
-		if c == witnesses || row.Flows < 0 || row.Failed < 0 || len(unmatched) > 0 && unmatched[0] == row.Key {
-			keys = append(keys, row.Key)
+		uncovered := c == witnesses && !accountsFor(count, row.Count, false) || c != witnesses && count.Flows > 0 && retracts(*row)
+		if uncovered || len(unmatched) > 0 && unmatched[0] == row.Key {
+			m.doubtful = append(m.doubtful, *row)
 		}
 	}
-	return keys
 }
 
-// rematched returns some unmatched rows, which may be nil, with those of the rising keys judged again. They are the same if none differs.
-func rematched(old *collapse.Hops, keys []hop.Key, seen, flows, translated cursor) *collapse.Hops {
+func retracts(row hop.Row) bool { return row.Flows < 0 || row.Failed < 0 }
+
+// rematched returns some unmatched rows, which may be nil, with the doubtful hops judged again. They are the same if none differs.
+func (m *rematcher) rematched(old *collapse.Hops) *collapse.Hops {
 	var was collapse.Hops
 	if old != nil {
 		was = *old
 	}
-	var change collapse.Hops
-	had := cursor{was}
-	for _, k := range keys {
-		c := seen.count(k)
-		if c.Flows > 0 && (accountsFor(flows.count(k), c, false) || accountsFor(translated.count(k), c, false)) {
+	seen, flows, translated, had := m.lookUp(0, m.seen, m.doubtful), m.lookUp(1, m.flows, m.doubtful), m.lookUp(2, m.translated, m.doubtful), m.lookUp(3, nil, m.doubtful)
+	lookUpIn(had, was, m.doubtful)
+	changed := m.doubtful[:0]
+	for i, c := range seen {
+		if accountsFor(flows[i], c, false) || accountsFor(translated[i], c, false) {
 			c = hop.Count{}
 		}
-		if c = c.Minus(had.count(k)); c != (hop.Count{}) {
-			change.Keys, change.Counts = append(change.Keys, k), append(change.Counts, c)
+		if c != had[i] {
+			changed = append(changed, hop.Row{Key: m.doubtful[i].Key, Count: c.Minus(had[i])})
 		}
 	}
-	if old != nil && change.Len() == 0 {
+	if old != nil && len(changed) == 0 {
 		return old
 	}
-	sum := collapse.Hops{}.AppendSum(was, change)
-	if cap(sum.Keys) > 2*sum.Len() {
-		sum = collapse.Hops{Keys: slices.Clone(sum.Keys), Counts: slices.Clone(sum.Counts)}
-	}
-	return &sum
+	m.change = m.change.Slice(0, 0).Append(changed)
+	m.sum = m.sum.Slice(0, 0).AppendSum(was, m.change)
+	return new(m.sum.Clone(0))
 }

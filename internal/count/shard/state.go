@@ -33,12 +33,13 @@ type marks struct {
 // A state is all that a snapshot replaces. Only the group's executor changes it, apart
 // from marks, so that executor reads it without the lock.
 type state struct {
-	shard  int
-	spills *spillDir
-	cache  *cache
-	merger merger
-	stamp  uint64
-	survey targetSurvey
+	shard     int
+	spills    *spillDir
+	cache     *cache
+	merger    merger
+	rematcher rematcher
+	stamp     uint64
+	survey    targetSurvey
 	// unfinished has the first pieces of large steps.
 	unfinished piece.Joiner
 
