@@ -101,6 +101,7 @@ type gate struct {
 	ranked             time.Time
 	overflows          int
 	crowdsTurn         bool
+	throttle           throttle
 	// paidAt is when the share will have covered all turns so far.
 	paidAt time.Time
 	payday *time.Timer
@@ -134,6 +135,8 @@ type visit struct {
 	entered  time.Time
 	hasTurn  bool
 	sliceEnd *time.Timer
+	// fleetwide says that it has asked other regions.
+	fleetwide bool
 }
 
 func byAskers(a, b *visit) int { return cmp.Compare(a.askers(), b.askers()) }
@@ -170,12 +173,14 @@ func (g *gate) passAs(d demand, compute func(*visit) reply) reply {
 // enter returns nil if the question is refused.
 func (g *gate) enter(d demand) *visit {
 	v := &visit{gate: g, demand: d, called: make(chan struct{})}
+	g.mu.Lock()
+	defer g.mu.Unlock()
 	queue, patience := &g.waiting, g.maxWait
 	if d.worth != nil {
 		queue, patience = &g.renewing, watchFor
+	} else if g.throttle.limit > 0 {
+		patience = throttledWait
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
 	*queue = append(*queue, v)
 	if g.admitLocked(); len(g.waiting) > g.maxWaiting {
 		refused := slices.MinFunc(g.waiting[:max(1, g.maxWaiting)], byAskers)
@@ -198,7 +203,7 @@ func (g *gate) enter(d demand) *visit {
 }
 
 func (g *gate) admitLocked() {
-	for now := time.Now(); g.running < g.slots && g.computing < g.turns; {
+	for now := time.Now(); g.running < g.slots && g.throttle.admits(g.running) && g.computing < g.turns; {
 		v := g.nextLocked(now)
 		if v == nil {
 			return
@@ -238,11 +243,12 @@ func (g *gate) nextLocked(now time.Time) (v *visit) {
 //
 // Invariant: a question's chance of every other turn does not depend on how many ask it. The oldest may have
 // outlasted an overflow only by its askers, so that turn then goes to the newest.
+// So does every turn at a throttled gate: in order of arrival, each question would get in only as its patience ran out.
 func (g *gate) nextWaitingLocked() *visit {
 	switch g.crowdsTurn = !g.crowdsTurn; {
 	case g.crowdsTurn && g.favoursCrowds:
 		return slices.MaxFunc(slices.Concat(g.waiting, g.renewing), byAskers)
-	case !g.crowdsTurn && g.waiting[0].overflows != g.overflows:
+	case g.throttle.limit > 0, !g.crowdsTurn && g.waiting[0].overflows != g.overflows:
 		return g.waiting[len(g.waiting)-1]
 	}
 	return g.waiting[0]
@@ -278,6 +284,9 @@ func (v *visit) leave() {
 	g := v.gate
 	v.endTurn()
 	g.change(func() {
+		if v.fleetwide {
+			g.throttle.note(v.entered, time.Now(), g.running, g.slots)
+		}
 		if g.maxRest == 0 || len(g.waiting) == 0 {
 			g.running--
 			return
