@@ -135,8 +135,8 @@ func PaceHeap(ctx context.Context) {
 			debug.SetMemoryLimit(to)
 			limit = to
 		}
-		v := readMetrics("/gc/heap/live:bytes", "/gc/cycles/total:gc-cycles", "/gc/scan/heap:bytes")
-		if to := garbagePercent(v[0], v[2], heapLimit()); os.Getenv("GOGC") == "" && to != percent {
+		v := readMetrics("/gc/heap/live:bytes", "/gc/cycles/total:gc-cycles", "/gc/scan/heap:bytes", "/gc/gomemlimit:bytes")
+		if to := garbagePercent(v[0], v[2], min(v[3], heapLimit())); os.Getenv("GOGC") == "" && to != percent {
 			debug.SetGCPercent(int(to))
 			percent = to
 		}
