@@ -163,8 +163,7 @@ func (f *footer) parsePaths(r *packed.Reader, v byte) {
 		r.Failed = r.Failed || p.Callee > maxNumber || !p.Kind.Known()
 		f.add(p)
 	}
-	ways := f.ways
-	f.meeting = sync.OnceValue(func() map[hop.ServiceID][]int32 { return indexWays(ways) })
+	f.ways, f.meetings = slices.Clone(f.ways), sync.OnceValue(f.listMeetings)
 }
 
 // read returns the extent's verified bytes, in buf's memory.

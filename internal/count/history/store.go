@@ -19,8 +19,8 @@ import (
 )
 
 // cachedFooters bounds the footers in memory. A question about the last minutes and
-// the hour before them reads up to 20 files, and a footer with 5,000 paths takes
-// 200 KB. The least recently used goes first.
+// the hour before them reads up to 20 files, and a footer with 10,000 paths takes
+// 450 KB. The least recently used goes first.
 const cachedFooters = 40
 
 // The newest minutes are read by nearly every question, a block or two from each, and opening a file costs more
@@ -54,7 +54,7 @@ var readers = sync.Pool{New: func() any { return new(reader) }}
 
 // A heldFile is a file's footer, and the blocks that it starts with.
 type heldFile struct {
-	footer
+	*footer
 	blocks bytes.Reader
 }
 
@@ -133,7 +133,7 @@ func (s *Store) readRows(c *Catalog, span Span, few bool, use func(*reader) erro
 		return s.each([]Span{span}, use)
 	}
 	if h := s.heldAt(span).Load(); h != nil && h.span == span {
-		if err := withReader(&h.footer, &h.blocks, use); err != nil {
+		if err := withReader(h.footer, &h.blocks, use); err != nil {
 			return s.failed(span, err)
 		}
 		return nil
@@ -144,9 +144,11 @@ func (s *Store) readRows(c *Catalog, span Span, few bool, use func(*reader) erro
 			if err := readAt(r.file, data, 0); err != nil {
 				return err
 			}
-			h := &heldFile{*r.footer, *bytes.NewReader(data)}
+			h := &heldFile{r.footer, *bytes.NewReader(data)}
 			r.file = &h.blocks
-			s.heldAt(span).Store(h)
+			if older := s.heldAt(span).Swap(h); older != nil && older.span != span { // Few questions go back so far.
+				s.footers.Remove(older.span)
+			}
 		}
 		return use(r)
 	})

@@ -16,10 +16,10 @@ func (s *Store) UntargetedBefore(c *Catalog) (before hop.Window, err error) {
 			return 0, &FileError{span, err}
 		}
 		if slices.ContainsFunc(ways, func(w portRun) bool {
-			return w.Entry.KeepsPort() && !w.Kind.Logged() && !w.Kind.ByPort() && w.Target == ""
+			return w.entry.KeepsPort() && !w.kind.Logged() && !w.kind.ByPort() && w.target == w.textEnd
 		}) {
 			before = span.End()
-		} else if slices.ContainsFunc(ways, func(w portRun) bool { return w.Target != "" }) {
+		} else if slices.ContainsFunc(ways, func(w portRun) bool { return w.target < w.textEnd }) {
 			break
 		}
 	}
