@@ -2,9 +2,11 @@ package shard
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 )
 
@@ -20,6 +22,28 @@ const (
 
 // addByPort adds the rows by port of the windows [from, to) that the filter picks, without some moves.
 func (cs classes) addByPort(dst *collapse.Sum, filter collapse.Filter, from, to hop.Window, undone [][]amendment) error {
+	keys := collapse.AllKeys
+	if filter.Callee != Any {
+		keys = collapse.ServiceKeys(filter.Callee)
+	}
+	return cs.visitByPort(keys, from, to, undone, func(w hop.Window, path collapse.Path, rows []hop.Row) {
+		if !filter.MatchesPath(path) {
+			return
+		}
+		for _, r := range rows {
+			if caller := r.Key.Caller(); (filter.Caller == Any || filter.Caller == caller.Service()) && filter.Callers.Admits(caller.Service()) {
+				n := dst.Row(dst.Intern(filter.Summed(path)), caller)
+				dst.Rows[n].AddWindow(r.Count, w)
+			}
+		}
+	})
+}
+
+// A portVisitor takes the rows of one path in one segment. They are good until it returns.
+type portVisitor func(hop.Window, collapse.Path, []hop.Row)
+
+// visitByPort passes on the rows by port of the windows [from, to), without some moves.
+func (cs classes) visitByPort(keys collapse.KeyRange, from, to hop.Window, undone [][]amendment, use portVisitor) error {
 	var changes []*amendment
 	for _, list := range cs {
 		if !list.Kind.ByPort() {
@@ -29,7 +53,7 @@ func (cs classes) addByPort(dst *collapse.Sum, filter collapse.Filter, from, to 
 			if changes = appendAmendments(changes[:0], undone, list.class, p.window); len(changes) > 0 {
 				p = p.rewound(changes)
 			}
-			return list.addByPort(dst, filter, p)
+			return list.visitByPort(keys, p, use)
 		})
 		if err != nil {
 			return err
@@ -38,26 +62,24 @@ func (cs classes) addByPort(dst *collapse.Sum, filter collapse.Filter, from, to 
 	return nil
 }
 
-// addByPort adds one segment. It holds the rows of one callee at a time, and folds those as they double.
-func (c class) addByPort(dst *collapse.Sum, filter collapse.Filter, p *segment) error {
-	fold, limit, keys := foldPorts, maxPairPorts, collapse.AllKeys
+// visitByPort passes on one segment. It holds the rows of one callee at a time, and folds those as they double.
+func (c class) visitByPort(keys collapse.KeyRange, p *segment, use portVisitor) error {
+	fold, limit := foldPorts, maxPairPorts
 	if c.Kind == hop.Answered {
 		limit = maxAnsweredPorts
 	} else if c.Kind.ByIP() {
 		fold, limit = keepBusiest, maxCalleeIPs
 	}
-	if filter.Callee != Any {
-		keys = collapse.ServiceKeys(filter.Callee)
-	}
 	var held []hop.Row
 	foldAt := 0
 	flush := func() {
-		for _, r := range fold(held, limit) {
-			path, caller := collapse.Path{Callee: r.Key.Callee().Service(), Entry: r.Key.Callee(), Port: r.Key.Port(), Kind: c.Kind}, r.Key.Caller()
-			if filter.MatchesPath(path) && (filter.Caller == Any || filter.Caller == caller.Service()) && filter.Callers.Admits(caller.Service()) {
-				n := dst.Row(dst.Intern(filter.Summed(path)), caller)
-				dst.Rows[n].AddWindow(r.Count, p.window)
+		for rows := fold(held, limit); len(rows) > 0; {
+			first, n := rows[0].Key, 1
+			for last := first | hop.Key(collapse.AllKeys.Last.Caller()); n < len(rows) && rows[n].Key <= last; {
+				n++
 			}
+			use(p.window, collapse.Path{Callee: first.Callee().Service(), Entry: first.Callee(), Port: first.Port(), Kind: c.Kind}, rows[:n])
+			rows = rows[n:]
 		}
 		held, foldAt = held[:0], 0
 	}
@@ -81,12 +103,37 @@ func (c class) addByPort(dst *collapse.Sum, filter collapse.Filter, p *segment) 
 
 // keepBusiest leaves at most limit of some sorted rows. Of equals, the lower stay.
 func keepBusiest(rows []hop.Row, limit int) []hop.Row {
-	if len(rows) > limit {
-		slices.SortFunc(rows, func(a, b hop.Row) int { return cmp.Or(cmp.Compare(b.Flows, a.Flows), cmp.Compare(a.Key, b.Key)) })
-		rows = rows[:limit]
-		slices.SortFunc(rows, func(a, b hop.Row) int { return cmp.Compare(a.Key, b.Key) })
+	if len(rows) <= limit {
+		return rows
 	}
-	return rows
+	over := func(flows int64) (n int) {
+		for i := range rows {
+			n += int(packed.Bit(rows[i].Flows > flows))
+		}
+		return n
+	}
+	most := int64(1)
+	for over(most) >= limit {
+		most += min(most, math.MaxInt64-most)
+	}
+	least := most / 2 // It becomes the least count that stays.
+	for least < most {
+		if middle := least + (most-least)/2; over(middle) >= limit {
+			least = middle + 1
+		} else {
+			most = middle
+		}
+	}
+	kept, equals := rows[:0], limit-over(least)
+	for _, r := range rows {
+		if r.Flows == least {
+			equals--
+		}
+		if r.Flows > least || r.Flows == least && equals >= 0 {
+			kept = append(kept, r)
+		}
+	}
+	return kept
 }
 
 // foldPorts leaves each caller among one callee's sorted rows at most limit ports besides 0. Of equals, the lower stay.

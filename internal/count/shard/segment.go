@@ -65,6 +65,18 @@ func (p *segment) weight() int {
 	return rows
 }
 
+// mostRows bounds how many rows visit passes on.
+func (p *segment) mostRows() int {
+	rows := p.rows.Len()
+	if p.spilled != nil {
+		rows = len(p.spilled.blocks) * spillBlockRows
+	}
+	for _, change := range p.amends {
+		rows += change.Len()
+	}
+	return rows
+}
+
 // successor returns the next version of p, which has yet to be given any rows.
 func (p *segment) successor() *segment {
 	next := newSegment(p.window)
