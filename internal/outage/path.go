@@ -128,21 +128,29 @@ func byPath(rows []Row) iter.Seq[[]Row] {
 
 // part returns the calls of one of a path's rows that are this detector's. The path is nil unless its caller has called the service before.
 func (j *judging) part(rows []Row, i int, known *path) Count {
-	r, closed := &rows[i], Count{}
-	if j.kind <= ClosedPort && r.Port != 0 && !isIn(j.openPorts, r.Port) {
-		closed = Count{r.Bad, r.Bad}
-	}
+	r := &rows[i]
+	closed := j.kind <= ClosedPort && r.Port != 0 && !isIn(j.openPorts, r.Port)
 	switch {
 	case j.w.isOpen(r) && (j.w.Churning || r.Released && !j.w.NoAddress):
 		return Count{}
 	case r.Released && (known == nil || j.kind == ClosedPort || !j.w.NoAddress && known.Through.silence(rows, j.w) < slight):
 		return Count{} // Every redeploy has some, and they hurt only a caller that no longer gets through.
-	case j.kind == ClosedPort:
-		return closed
 	case r.Released: // Whoever answers there now is not this service.
-		return Count{r.Bad, r.Bad}.minus(closed)
+		return j.kind.partOf(Count{r.Bad, r.Bad}, closed)
 	}
-	return r.minus(closed)
+	return j.kind.partOf(r.Count, closed)
+}
+
+// partOf returns those of a row's calls that are a detector's. Closed means that the bad ones went to a port that has never answered.
+func (k Kind) partOf(c Count, closed bool) Count {
+	var atClosed Count
+	if closed {
+		atClosed = Count{c.Bad, c.Bad}
+	}
+	if k == ClosedPort {
+		return atClosed
+	}
+	return c.minus(atClosed)
 }
 
 // own sums those parts.

@@ -49,21 +49,36 @@ func ViaKey(via string) PathKey {
 	return PathKey(maphash.String(keySeed, via))
 }
 
-// Key returns a path's, given those of its names.
-func (p *Path) Key(caller, via PathKey) PathKey {
-	return caller + via + spread*PathKey(packed.Bit(p.Relay)<<8|uint64(p.RelayPort)<<9)
+// KeyOf returns a path's, given those of its names.
+func KeyOf(caller, via PathKey, relay bool, relayPort uint16) PathKey {
+	return caller + via + spread*PathKey(packed.Bit(relay)<<8|uint64(relayPort)<<9)
 }
 
 // spread is odd, so that different numbers times it stay different.
 const spread = 0x9e3779b97f4a7c15
 
-func (p *Path) key() PathKey { return p.Key(CallerKey(p.Caller, p.Region), ViaKey(p.Via)) }
+func (p *Path) key() PathKey {
+	return KeyOf(CallerKey(p.Caller, p.Region), ViaKey(p.Via), p.Relay, p.RelayPort)
+}
 
-func (s *Signal) key(row int) PathKey {
-	if len(s.Keys) > 0 {
-		return s.Keys[row]
+// A Sample is what a screen needs of a [Row].
+type Sample struct {
+	Key PathKey
+	Count
+	Port                    uint16
+	Released, Parked, Relay bool
+}
+
+// sampled returns the signal's samples, in their own memory if it has rows.
+func (s *Signal) sampled() []Sample {
+	if len(s.Rows) > 0 {
+		s.Samples = s.Samples[:0]
 	}
-	return s.Rows[row].key()
+	for i := range s.Rows {
+		r := &s.Rows[i]
+		s.Samples = append(s.Samples, Sample{r.key(), r.Count, r.Port, r.Released, r.Parked, r.Relay})
+	}
+	return s.Samples
 }
 
 // slot returns where a detector's path is in the table, or else where it would go.
@@ -112,13 +127,18 @@ func (s *State) Screen() *Screen {
 func (s *Screen) Step(w *Window) *Screen {
 	next := *s
 	next.openPorts = inserted(s.openPorts, w.OpenPorts...)
-	closed, known := next.closedPorts(w)
+	flows := w.Flows.sampled()
+	closed, known := next.closedPorts(flows)
 	if w.Finality == Final || known { // Such a port may be presumed to be open.
 		return nil
 	}
 	next.bounds = slices.Clone(s.bounds)
 	for kind, signal := range w.signals() {
-		if len(signal.Rows) > 0 && (closed || Kind(kind) != ClosedPort) && !next.step(s, &judging{kind: Kind(kind), w: w, signal: signal, openPorts: next.openPorts}) {
+		samples := flows
+		if signal != &w.Flows {
+			samples = signal.sampled()
+		}
+		if len(samples) > 0 && (closed || Kind(kind) != ClosedPort) && !next.step(s, Kind(kind), w, samples, closed && Kind(kind) <= ClosedPort) {
 			return nil
 		}
 	}
@@ -126,10 +146,15 @@ func (s *Screen) Step(w *Window) *Screen {
 }
 
 // closedPorts reports whether some flow has failed at a port that has never answered, and whether its path may be known.
-func (s *Screen) closedPorts(w *Window) (some, known bool) {
-	for i := range w.Flows.Rows {
-		if r := &w.Flows.Rows[i]; r.Bad != 0 && r.Port != 0 && !isIn(s.openPorts, r.Port) {
-			at, _ := s.slot(FailedFlows, w.Flows.key(i))
+func (s *Screen) closedPorts(flows []Sample) (some, known bool) {
+	var open uint16
+	for i := range flows {
+		switch r := &flows[i]; {
+		case r.Port == 0 || r.Port == open || r.Bad == 0:
+		case isIn(s.openPorts, r.Port):
+			open = r.Port
+		default:
+			at, _ := s.slot(FailedFlows, r.Key)
 			some, known = true, known || !r.Released && (r.Relay || s.known[at].low != 0)
 		}
 	}
@@ -137,40 +162,49 @@ func (s *Screen) closedPorts(w *Window) (some, known bool) {
 }
 
 // step reports whether a detector's bounds stay low after a window. It changes nothing that is the old screen's.
-func (s *Screen) step(old *Screen, j *judging) bool {
+// Closed means that some of the samples are at ports that have never answered.
+func (s *Screen) step(old *Screen, kind Kind, w *Window, samples []Sample, closed bool) bool {
 	var (
 		sums    [pools]Count
 		usuals  [pools]float64
 		unknown strangers
-		own     = &s.detectors[j.kind]
+		own     = &s.detectors[kind]
 	)
-	for first, end, all := 0, 0, j.signal.Rows; first < len(all); first = end {
-		of, released := j.signal.key(first), all[first].Released
-		for end = first + 1; end < len(all) && j.signal.key(end) == of; end++ {
-			released = released || all[end].Released
+	for len(samples) > 0 {
+		var c Count
+		of, shown := samples[0].Key, false
+		for ; len(samples) > 0 && samples[0].Key == of; samples = samples[1:] {
+			r := &samples[0]
+			if r.Released && (w.Finality != Open || w.NoAddress) { // Whether those count depends on the path's past.
+				return false
+			}
+			open := w.Finality == Open || r.Parked
+			if shown = shown || !open; !r.Released && (!open || !w.Churning) {
+				c = c.plus(kind.partOf(r.Count, closed && r.Port != 0 && !isIn(s.openPorts, r.Port)))
+			}
 		}
-		if released && (j.w.Finality != Open || j.w.NoAddress) { // Whether those count depends on the path's past.
-			return false
-		}
-		c := j.own(all[first:end], nil)
 		if c.Calls == 0 {
 			continue
 		}
-		at, key := s.slot(j.kind, of)
-		if isNew := s.known[at].low == 0; isNew && !j.w.showsPath(all[first:end]) {
+		at, key := s.slot(kind, of)
+		if isNew := s.known[at].low == 0; isNew && !shown {
 			unknown.add(c)
 			continue
 		} else if isNew && !s.admit(old, at, key, c) {
 			return false
 		}
-		usual := float64(s.known[at].usual)
-		if s.bounds[at] = raised(s.bounds[at], c, usual); s.bounds[at] >= suspicious {
+		usual, bound := s.known[at].usual, &s.bounds[at]
+		if usual == maxUsual && uint64(c.Calls) < listedCalls && uint64(c.Bad) < listedBad {
+			*bound = max(0, *bound+listedEvidence[c.Calls][c.Bad])
+		} else {
+			*bound = raised(*bound, c, float64(usual))
+		}
+		if *bound >= suspicious {
 			return false
 		}
-		for which := range pools {
-			if which == allPaths || c.Calls <= quietCalls {
-				sums[which], usuals[which] = sums[which].plus(c), usuals[which]+usual*float64(c.Calls)
-			}
+		expected := float64(usual) * float64(c.Calls)
+		if sums[allPaths], usuals[allPaths] = sums[allPaths].plus(c), usuals[allPaths]+expected; c.Calls <= quietCalls {
+			sums[quietPaths], usuals[quietPaths] = sums[quietPaths].plus(c), usuals[quietPaths]+expected
 		}
 	}
 	for which, c := range sums {
@@ -212,5 +246,21 @@ func raised(bound float32, c Count, usual float64) float32 {
 	if bound == 0 && c.share() <= breakEven*usual {
 		return 0
 	}
-	return max(0, bound+float32(favours(c, max(c.share(), minRise*usual), usual)))
+	return max(0, bound+evidenceFor(c, usual))
 }
+
+func evidenceFor(c Count, usual float64) float32 {
+	return float32(favours(c, max(c.share(), minRise*usual), usual))
+}
+
+// Nearly every path has too few calls for a usual share under maxUsual. This spares those their logarithms, by their calls and bad calls.
+const listedCalls, listedBad = 256, 16
+
+var listedEvidence = func() (all [listedCalls][listedBad]float32) {
+	for calls := range all {
+		for bad := range all[calls] {
+			all[calls][bad] = evidenceFor(Count{int64(calls), int64(bad)}, float64(float32(maxUsual)))
+		}
+	}
+	return all
+}()

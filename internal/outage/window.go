@@ -88,8 +88,8 @@ type Entry struct {
 type Signal struct {
 	// Rows are in the order of their paths.
 	Rows []Row
-	// Keys, if it has any, is beside Rows. Only a [Screen] takes such a signal, and the rows' paths then need no names.
-	Keys []PathKey
+	// Samples may stand in their place, in the same order. Only a [Screen] takes such a signal.
+	Samples []Sample
 }
 
 // A Watch says which sources were missing. Nothing records which calls a source would have reported, so one that

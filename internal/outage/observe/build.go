@@ -3,6 +3,7 @@ package observe
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -21,18 +22,45 @@ const dnsPort, scanned = 53, unfollowedPort
 // Relays that fail at over maxRefusedPorts of a middlebox in one window are a scan, and one path.
 const maxRefusedPorts = 16
 
-// builders lend the next their lists.
-var builders = sync.Pool{New: func() any { return new(builder) }}
+// lists are the memory that a builder works in.
+type lists struct {
+	spareRows []row
+	// direct has the runs of the paths that go straight to a service, and byIP those of such rows. The plain callers of the first have no rows.
+	direct, byIP []run
+	order        [2][]uint32
+}
+
+var spareLists = sync.Pool{New: func() any { return new(lists) }}
+
+// A run has some of a shard's rows that share their path.
+type run struct {
+	path *collapse.Path
+	rows []shard.WindowRow
+}
+
+// runsOf yields all rows.
+func runsOf(windows []shard.WindowRows) iter.Seq[run] {
+	return func(yield func(run) bool) {
+		for _, w := range windows {
+			for rows, n := w.Rows, 1; len(rows) > 0; rows, n = rows[n:], 1 {
+				for n < len(rows) && rows[n].Path == rows[0].Path {
+					n++
+				}
+				if !yield(run{&w.Paths[rows[0].Path], rows[:n]}) {
+					return
+				}
+			}
+		}
+	}
+}
 
 // A builder makes one input. Until it finishes, its rows have service ids for indexes.
 type builder struct {
 	*Input
 	*router
-	// The input gets copies of these.
+	lists
+	// The input gets these packed.
 	rows        []row
-	hits        []hit
-	order       []uint32
-	paths       []intendedPath
 	facts       *facts
 	vias        map[collapse.Via]index
 	lostAddress hop.PerService[bool]
@@ -40,8 +68,10 @@ type builder struct {
 	byPort, portless bool
 	// sends and receives have the services that are at those ends of a flow, and relays each middlebox's callees, with whether it reached them.
 	sends, receives hop.PerService[bool]
-	// reaches has the services with a flow that got through.
-	reaches hop.PerService[bool]
+	// reaches has the services with a flow that got through, and named those that some row or direct run names.
+	reaches, named hop.PerService[bool]
+	// unrouted has, for each service, the last port that was found to have no route of a virtual IP.
+	unrouted hop.PerService[uint16]
 	// logs has the middleboxes whose logs have lines.
 	logs   hop.PerService[bool]
 	relays map[[2]hop.ServiceID]bool
@@ -68,69 +98,123 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 		relays: map[[2]hop.ServiceID]bool{}, refusedPorts: map[[2]hop.ServiceID]int{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{}, doorways: map[hop.ServiceID]*doorway{},
 		ports: map[[2]hop.ServiceID][]uint16{}, entered: map[[2]hop.ServiceID][]uint16{}, beyond: map[hop.ServiceID]intendedPath{}, onward: map[collapse.Path][2]int{},
 	}
-	spare, rows := builders.Get().(*builder), 0
-	b.rows, b.hits, b.order, b.paths = spare.rows[:0], spare.hits[:0], spare.order, spare.paths
-	for _, w := range windows {
-		b.survey(w)
-		b.addHits(w)
-		rows += len(w.Rows)
+	spare := spareLists.Get().(*lists)
+	b.lists, b.rows = *spare, spare.spareRows
+	for own := range runsOf(windows) {
+		b.survey(own)
 	}
-	if cap(b.rows) < rows {
-		b.rows = make([]row, 0, 2*rows)
-	}
-	for _, w := range windows {
-		b.paths = append(b.paths[:0], make([]intendedPath, len(w.Paths))...)
-		for _, r := range w.Rows {
-			if p, c := &w.Paths[r.Path], &b.paths[r.Path]; r.Flows > 0 && !p.Kind.ByIP() {
-				if c.boxes == nil && c.ends == nil {
-					*c = b.intendedPath(p)
-				}
-				if n := (outage.Count{Calls: r.Flows, Bad: r.Failed}); p.Parked {
-					b.addParked(p, c, r.Caller, n)
-				} else {
-					b.add(p, c, r.Caller, n)
-				}
-			}
-		}
+	for own := range runsOf(windows) {
+		b.addRun(own)
 	}
 	silentBox = slices.ContainsFunc(b.rows, func(r row) bool { return r.signal == entries && !*b.sends.At(hop.ServiceID(r.caller)) }) ||
 		slices.ContainsFunc(in.Stops, func(s stop) bool { return !s.BoxSends })
 	b.finish()
-	builders.Put(&builder{rows: b.rows, hits: b.hits, order: b.order, paths: b.paths})
+	clear(b.direct)
+	clear(b.byIP)
+	*spare = lists{b.rows[:0], b.direct[:0], b.byIP[:0], b.order}
+	spareLists.Put(spare)
 	return silentBox
 }
 
 // survey notes what the rows say together.
-func (b *builder) survey(w shard.WindowRows) {
-	for _, r := range w.Rows {
-		p, caller := &w.Paths[r.Path], r.Caller.Service()
-		if r.Caller.Middlebox() && !b.routed[caller] && p.Callee != hop.Unattributed && b.table.HasBeenProxy(caller) {
-			b.noteDialled(caller, p, r.Flows)
-		}
-		if r.Caller.Middlebox() && (p.Kind == hop.Relayed || p.Kind == hop.Flow && p.Entry.KeepsPort()) {
-			b.notePort(caller, p, r.Failed < r.Flows)
-		}
-		b.noteLogged(p)
-		if b.byPort = b.byPort || p.Kind == hop.Relayed; p.Kind != hop.Flow {
-			continue
-		}
-		if entry := p.Entry.Service(); p.Entry.Role() == hop.Proxy && !b.routed[entry] {
-			d := b.doorwayOf(entry)
-			d.byPort[p.Port] = d.byPort[p.Port].Plus(r.Count)
-		}
-		if r.Caller.Role() == hop.Proxy && r.Failed > 0 {
-			b.doorwayOf(caller).failing = true
-		}
-		*b.sends.At(caller), *b.receives.At(p.Entry.Service()) = true, true
-		*b.reaches.At(caller) = *b.reaches.At(caller) || r.Failed < r.Flows
-		if r.Caller.Middlebox() && p.Callee != hop.Unattributed {
-			pair := [2]hop.ServiceID{caller, p.Callee}
-			if r.Failed == r.Flows && !b.hasRoute(p.Callee, p.Port) {
-				b.refusedPorts[pair]++
-			}
-			b.relays[pair], b.portless = b.relays[pair] || r.Failed < r.Flows, b.portless || p.Port == 0
+func (b *builder) survey(own run) {
+	p := own.path
+	b.noteLogged(p)
+	if b.byPort = b.byPort || p.Kind == hop.Relayed; p.Kind != hop.Flow && p.Kind != hop.Relayed {
+		return
+	}
+	for _, r := range own.rows {
+		if r.Caller.Middlebox() {
+			b.surveyRelay(p, r)
 		}
 	}
+	if p.Kind != hop.Flow {
+		return
+	}
+	var all hop.Count
+	for _, r := range own.rows {
+		reaches := b.reaches.At(r.Caller.Service())
+		all, *b.sends.At(r.Caller.Service()), *reaches = all.Plus(r.Count), true, *reaches || r.Failed < r.Flows
+	}
+	entry := p.Entry.Service()
+	if *b.receives.At(entry) = true; p.Entry.Role() == hop.Proxy && !b.routed[entry] {
+		d := b.doorwayOf(entry)
+		d.byPort[p.Port] = d.byPort[p.Port].Plus(all)
+	}
+}
+
+// surveyRelay takes a middlebox's row of flows, or of those by port.
+func (b *builder) surveyRelay(p *collapse.Path, r shard.WindowRow) {
+	box := r.Caller.Service()
+	if !b.routed[box] && p.Callee != hop.Unattributed && b.table.HasBeenProxy(box) {
+		b.noteDialled(box, p, r.Flows)
+	}
+	if p.Kind == hop.Relayed || p.Entry.KeepsPort() {
+		b.notePort(box, p, r.Failed < r.Flows)
+	}
+	if p.Kind != hop.Flow {
+		return
+	}
+	if r.Caller.Role() == hop.Proxy && r.Failed > 0 {
+		b.doorwayOf(box).failing = true
+	}
+	if p.Callee != hop.Unattributed {
+		pair := [2]hop.ServiceID{box, p.Callee}
+		if r.Failed == r.Flows && !b.hasRoute(p.Callee, p.Port) {
+			b.refusedPorts[pair]++
+		}
+		b.relays[pair], b.portless = b.relays[pair] || r.Failed < r.Flows, b.portless || p.Port == 0
+	}
+}
+
+// addRun makes the rows of a run, or keeps it until its service is packed.
+func (b *builder) addRun(own run) {
+	p := own.path
+	if p.Kind.ByIP() {
+		b.byIP = append(b.byIP, own)
+		return
+	}
+	var c intendedPath
+	direct, kept := b.isDirect(p), false
+	for _, r := range own.rows {
+		if r.Flows <= 0 {
+			continue
+		}
+		if direct && !r.Caller.Middlebox() {
+			*b.named.At(r.Caller.Service()), kept = true, true
+			continue
+		}
+		if c.boxes == nil && c.ends == nil {
+			c = b.intendedPath(p)
+		}
+		if len(b.rows) == cap(b.rows) {
+			b.rows = slices.Grow(b.rows, len(b.rows))
+		}
+		if n := (outage.Count{Calls: r.Flows, Bad: r.Failed}); p.Parked {
+			b.addParked(p, &c, r.Caller, n)
+		} else {
+			b.add(p, &c, r.Caller, n)
+		}
+	}
+	if kept {
+		b.direct, *b.named.At(p.Callee) = append(b.direct, own), true
+	}
+}
+
+// isDirect reports whether a path's flows, or its failures by port, are only its callee's. Nearly all are.
+func (b *builder) isDirect(p *collapse.Path) bool {
+	if *p != (collapse.Path{Callee: p.Callee, Entry: hop.NewParty(p.Callee, hop.Plain), Port: p.Port, Kind: p.Kind}) {
+		return false
+	}
+	if p.Kind != hop.Failure {
+		return p.Kind == hop.Flow && p.Port == 0
+	}
+	unrouted := b.unrouted.At(p.Callee)
+	if *unrouted != p.Port && len(b.virtualIPRoutes(p.Callee, p.Port)) > 0 {
+		return false
+	}
+	*unrouted = p.Port
+	return true
 }
 
 func (b *builder) noteLogged(p *collapse.Path) {
@@ -149,11 +233,10 @@ func (b *builder) notePort(box hop.ServiceID, p *collapse.Path, entered bool) {
 }
 
 func (b *builder) noteDialled(proxy hop.ServiceID, p *collapse.Path, flows int64) {
-	switch lookup := p.Port == dnsPort; {
-	case p.Kind == hop.Relayed && lookup: // The row with no port has these.
-		flows = -flows
-	case p.Kind != hop.Flow && p.Kind != hop.Relayed || lookup:
+	if p.Port == dnsPort && p.Kind != hop.Relayed {
 		return
+	} else if p.Port == dnsPort { // The row with no port has these.
+		flows = -flows
 	}
 	if b.dialled[proxy] == nil {
 		b.dialled[proxy] = map[hop.ServiceID]int64{}
@@ -334,8 +417,11 @@ func (b *builder) addOnward(p *collapse.Path, c *intendedPath, caller hop.Servic
 		b.followOnward(p, c, caller, n)
 		return
 	}
-	first, known := b.onward[*p]
+	first, known := c.onward, c.onward[1] > 0
 	if !known {
+		first, known = b.onward[*p]
+	}
+	if c.onward = first; !known {
 		from := len(b.rows)
 		if b.followOnward(p, c, caller, n); !slices.ContainsFunc(c.boxes, b.table.HasBeenProxy) {
 			b.onward[*p] = [2]int{from, len(b.rows)}
@@ -586,7 +672,7 @@ func (b *builder) finish() {
 	if len(b.facts.summed) > 0 {
 		b.rows = slices.DeleteFunc(b.rows, b.facts.hidesRelay)
 	}
-	places, counts := b.listParties()
+	places := b.listParties()
 	b.starts = make([]struct{ rows, hits uint32 }, len(b.parties)+1)
 	b.finishHits(places)
 	viaPlaces := make([]index, len(b.vias))
@@ -602,7 +688,7 @@ func (b *builder) finish() {
 		at, _ := slices.BinarySearch(b.Input.vias, names[v])
 		viaPlaces[i] = index(at)
 	}
-	b.packRows(places, viaPlaces, counts)
+	b.packRows(places, viaPlaces)
 	b.sort()
 }
 
@@ -614,33 +700,29 @@ func (r *row) partyBehind() (_ hop.ServiceID, plus index, has bool) {
 	return hop.ServiceID(r.behind - 1), 1, r.behind > 0
 }
 
-// listParties lists the services that the rows name. It returns their places, and after each place that party's count of rows.
-func (b *builder) listParties() (places *hop.PerService[index], counts []uint32) {
-	var seen hop.PerService[uint32] // One more than its rows.
-	var ids []hop.ServiceID
-	note := func(s hop.ServiceID) *uint32 {
-		n := seen.At(s)
-		if *n == 0 {
-			*n, ids = 1, append(ids, s)
-		}
-		return n
-	}
+// listParties lists the services that the rows name, and returns their places.
+func (b *builder) listParties() (places *hop.PerService[index]) {
 	for i := range b.rows {
 		r := &b.rows[i]
-		*note(hop.ServiceID(r.service))++
-		note(hop.ServiceID(r.caller))
+		*b.named.At(hop.ServiceID(r.service)), *b.named.At(hop.ServiceID(r.caller)) = true, true
 		if s, _, has := r.partyBehind(); has {
-			note(s)
+			*b.named.At(s) = true
 		}
 	}
 	if len(b.Stops)+len(b.Unserved) > 0 { // Any service may be the one that those were meant for.
 		for s := range hop.ServiceID(b.facts.names.Len()) {
 			if !b.isIdle(s) {
-				note(s)
+				*b.named.At(s) = true
 			}
 		}
 		f, at := &facts{view: b.facts.view, table: b.table, names: b.facts.names, ranges: b.facts.ranges}, b.At
 		b.idle = func(s hop.ServiceID) party { return f.partyIn(s, at, true) }
+	}
+	var ids []hop.ServiceID
+	for s, named := range b.named.All() {
+		if named {
+			ids = append(ids, s)
+		}
 	}
 	all := make([]party, len(ids))
 	for i, s := range ids {
@@ -669,7 +751,7 @@ func (b *builder) listParties() (places *hop.PerService[index], counts []uint32)
 		}
 		return all[a.i].compare(all[b.i].Name)
 	})
-	places, counts = new(hop.PerService[index]), make([]uint32, len(all)+1)
+	places = new(hop.PerService[index])
 	b.parties, b.partyKeys = make([]party, 0, len(all)), make([]outage.PathKey, 0, len(all))
 	for n, at := range order {
 		i := at.i
@@ -677,7 +759,6 @@ func (b *builder) listParties() (places *hop.PerService[index], counts []uint32)
 			b.parties, b.partyKeys = append(b.parties, all[i]), append(b.partyKeys, outage.CallerKey(all[i].Service, all[i].Region))
 		}
 		*places.At(ids[i]) = index(len(b.parties) - 1)
-		counts[len(b.parties)] += seen.Get(ids[i]) - 1
 	}
-	return places, counts
+	return places
 }

@@ -143,20 +143,33 @@ func (p packedRows) with(r *row) packedRows {
 	return binary.AppendUvarint(binary.AppendUvarint(p, uint64(r.Calls)), uint64(r.Bad))
 }
 
+// leastRowBytes is the size of the smallest.
+const leastRowBytes = 7
+
+// next reads the first row, and returns the rest.
+func (p packedRows) next(r *row) packedRows {
+	flags := p[0]
+	r.signal, r.relay, r.released, r.parked = signal(flags&signalBits), flags&relayFlag != 0, flags&releasedFlag != 0, flags&parkedFlag != 0
+	r.caller, r.via, r.behind, r.port, r.relayPort = binary.LittleEndian.Uint32(p[1:]), 0, 0, 0, 0
+	if p = p[5:]; flags&detailedFlag != 0 {
+		r.via, r.behind, r.port, r.relayPort = binary.LittleEndian.Uint32(p), binary.LittleEndian.Uint32(p[4:]), binary.LittleEndian.Uint16(p[8:]), binary.LittleEndian.Uint16(p[10:])
+		p = p[12:]
+	}
+	if p[0]|p[1] < 0x80 {
+		r.Calls, r.Bad = int64(p[0]), int64(p[1])
+		return p[2:]
+	}
+	calls, n := binary.Uvarint(p)
+	bad, m := binary.Uvarint(p[n:])
+	r.Calls, r.Bad = int64(calls), int64(bad)
+	return p[n+m:]
+}
+
 // all yields each row in the same memory.
 func (p packedRows) all(yield func(*row) bool) {
 	var r row
 	for len(p) > 0 {
-		flags := p[0]
-		r = row{signal: signal(flags & signalBits), relay: flags&relayFlag != 0, released: flags&releasedFlag != 0, parked: flags&parkedFlag != 0, caller: binary.LittleEndian.Uint32(p[1:])}
-		if p = p[5:]; flags&detailedFlag != 0 {
-			r.via, r.behind, r.port, r.relayPort = binary.LittleEndian.Uint32(p), binary.LittleEndian.Uint32(p[4:]), binary.LittleEndian.Uint16(p[8:]), binary.LittleEndian.Uint16(p[10:])
-			p = p[12:]
-		}
-		calls, n := binary.Uvarint(p)
-		bad, m := binary.Uvarint(p[n:])
-		r.Calls, r.Bad, p = int64(calls), int64(bad), p[n+m:]
-		if !yield(&r) {
+		if p = p.next(&r); !yield(&r) {
 			return
 		}
 	}

@@ -25,6 +25,8 @@ type intendedPath struct {
 	port uint16
 	// answered means that the input has the rows which say that its first stop answered.
 	answered bool
+	// onward is the builder's for its path, once it has been looked up.
+	onward [2]int
 }
 
 // dialled returns the services whose addresses the calls were to reach first.

@@ -75,15 +75,20 @@ func (l *layout) begin(s *share) *outage.Window {
 	return w
 }
 
-func reused(s outage.Signal) outage.Signal { return outage.Signal{Rows: s.Rows[:0], Keys: s.Keys[:0]} }
+func reused(s outage.Signal) outage.Signal {
+	return outage.Signal{Rows: s.Rows[:0], Samples: s.Samples[:0]}
+}
 
-// screened returns a share's window for a screen. If it has only flows, it has keys for names, and no entries.
+// screened returns a share's window for a screen. Unless earlier windows add calls, it has samples in place of rows.
 func (l *layout) screened(s *share) *outage.Window {
 	if len(s.more) > 0 {
 		return l.of(s)
 	}
 	w := l.begin(s)
-	for r := range s.rows.all {
+	w.Flows.Samples = slices.Grow(w.Flows.Samples, len(s.rows)/leastRowBytes)
+	var r row
+	for rest := s.rows; len(rest) > 0; {
+		rest = rest.next(&r)
 		signal := &w.Flows
 		switch r.signal {
 		case entries:
@@ -94,13 +99,11 @@ func (l *layout) screened(s *share) *outage.Window {
 		case refusals:
 			signal = &w.Refusals
 		case requests:
-			return l.of(s)
+			signal, r.port = &w.Errors, 0
 		default:
 		}
-		signal.Rows = append(signal.Rows, outage.Row{})
-		own := &signal.Rows[len(signal.Rows)-1]
-		own.Count, own.Port, own.Released, own.Parked, own.Relay, own.RelayPort = r.Count, r.port, r.released, r.parked, r.relay, r.relayPort
-		signal.Keys = append(signal.Keys, own.Key(s.in.partyKeys[r.caller], s.in.viaKeys[r.via]))
+		key := outage.KeyOf(s.in.partyKeys[r.caller], s.in.viaKeys[r.via], r.relay, r.relayPort)
+		signal.Samples = append(signal.Samples, outage.Sample{Key: key, Count: r.Count, Port: r.port, Released: r.released, Parked: r.parked, Relay: r.relay})
 	}
 	return w
 }

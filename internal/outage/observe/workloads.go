@@ -11,21 +11,6 @@ import (
 	"github.com/leasemap/leasemap/internal/outage"
 )
 
-// A hit is one of a party's.
-type hit struct {
-	service index
-	outage.Hit
-}
-
-// addHits keeps a window's rows by IP as they are. Their labels are looked up only if the service has an outage.
-func (b *builder) addHits(w shard.WindowRows) {
-	for _, r := range w.Rows {
-		if p := &w.Paths[r.Path]; p.Kind.ByIP() && r.Flows > 0 {
-			b.hits = append(b.hits, hit{index(p.Callee), hitOf(p, r)})
-		}
-	}
-}
-
 func hitOf(p *collapse.Path, r shard.WindowRow) outage.Hit {
 	if p.Kind == hop.FailedAt {
 		return outage.Hit{Kind: outage.FailedFlows, IP: r.Caller.IPHash(), Port: p.Port, Bad: r.Flows}
@@ -33,23 +18,24 @@ func hitOf(p *collapse.Path, r shard.WindowRow) outage.Hit {
 	return outage.Hit{Kind: outage.Errors, IP: r.Caller.IPHash(), Bad: r.Flows}
 }
 
-// finishHits gives the input the hits of the listed parties.
+// finishHits gives the input the rows by IP of the listed parties, as they are. Their labels are looked up only if the service has an outage.
 func (b *builder) finishHits(places *hop.PerService[index]) {
-	kept := b.hits[:0]
-	for _, h := range b.hits {
-		id := hop.ServiceID(h.service)
-		if h.service = places.Get(id); h.service > 0 || len(b.parties) > 0 && b.parties[0].Name == b.name(id) {
-			kept = append(kept, h)
-			b.starts[h.service].hits++
+	b.byIP = slices.DeleteFunc(b.byIP, func(own run) bool { return !b.named.Get(own.path.Callee) })
+	runs, hits := b.byIP, 0
+	for _, own := range runs {
+		hits += len(own.rows)
+	}
+	b.hits = make([]outage.Hit, 0, hits)
+	byParty := group(&b.order[0], len(runs), len(b.parties), func(i int) index { return places.Get(runs[i].path.Callee) })
+	for party := range b.parties {
+		for _, i := range byParty.of(party) {
+			for _, r := range runs[i].rows {
+				if r.Flows > 0 {
+					b.hits = append(b.hits, hitOf(runs[i].path, r))
+				}
+			}
 		}
-	}
-	for i := range b.parties {
-		b.starts[i+1].hits += b.starts[i].hits
-	}
-	b.Input.hits = make([]outage.Hit, len(kept))
-	for _, h := range kept {
-		b.starts[h.service].hits--
-		b.Input.hits[b.starts[h.service].hits] = h.Hit
+		b.starts[party+1].hits = uint32(len(b.hits))
 	}
 }
 
