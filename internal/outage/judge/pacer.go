@@ -59,6 +59,8 @@ type pacer struct {
 	beganAt, spentUntil time.Duration
 	lastTook            [2]time.Duration
 	lastInputs          int
+	// headTakes is how long the last head pass over large windows took for each.
+	headTakes time.Duration
 	// sparing means that there is no memory for a second set of inputs.
 	sparing bool
 	// hurried means that passes over large windows take so long that they must not read one again only for its age.
@@ -202,10 +204,12 @@ func (p *pacer) finished(d depth, now time.Duration, pass *pass) {
 		p.restUntil[recent] = now + min(max(share*cost, leastRest), longestRecentRest)
 	}
 	if pass.large() { // Such a pass is old when it ends. The next head may have two windows, and should end before the view is overdue.
-		each := pass.took / time.Duration(max(1, pass.inputs))
-		p.restUntil[head] = min(p.restUntil[head], now+overdue-shardLag-3*each)
+		if d == head || p.headTakes == 0 {
+			p.headTakes = pass.took / time.Duration(max(1, pass.inputs))
+		}
+		p.restUntil[head] = min(p.restUntil[head], now+overdue-shardLag-pass.age-2*p.headTakes)
 		if d >= recent {
-			p.restUntil[head], p.restUntil[recent] = now, p.restUntil[recent]-min(pass.took, longestRecentRest)
+			p.restUntil[recent] -= min(pass.took, longestRecentRest)
 		}
 	}
 	if d >= recent {

@@ -24,9 +24,9 @@ const (
 	worthWaiting, longestWait, waitAgainAfter = 300 * time.Millisecond, 750 * time.Millisecond, 2 * time.Second
 	// Once a view is that old, as after a lull, it is nearly stale. A question then waits for the newest windows at least.
 	overdue = 3 * time.Second
-	// Windows of over aloneRows take a judge most of a core and gigabytes, so followers leave them to the leader. They copy its view every
+	// Windows of over aloneRows take a judge a good part of a core and hundreds of megabytes, so followers leave them to the leader. They copy its view every
 	// checkAfter at least. If it has given none for helpAfter, or only one that is helpFor old, they judge for helpFor. One that is just slow they can't help.
-	aloneRows                      = 500_000
+	aloneRows                      = 200_000
 	checkAfter, helpAfter, helpFor = 5 * time.Second, 30 * time.Second, 5 * time.Minute
 )
 

@@ -6,8 +6,8 @@ import (
 	"sync"
 )
 
-// A core takes rowsInPart at least, which is about a tenth of a second. It is a variable for tests.
-var rowsInPart = 200_000
+// A core takes rowsInPart at least, which is a hundredth of a second, or a tenth in a final step. It is a variable for tests.
+var rowsInPart = 100_000
 
 const maxParts = 4
 
