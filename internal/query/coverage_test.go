@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/outage/judge"
 	"github.com/leasemap/leasemap/internal/query/querytest"
 )
 
@@ -136,6 +137,16 @@ func TestStatusIsHealthyOnlyWithAllCopiesTakingWrites(t *testing.T) {
 		}
 		never := time.Time{}.String() + " "
 		want(t, []any{s.Nodes, s.Groups}, "[[{node-0   active true  0 0  1 1 "+never+"} {node-1   active false  0 0  1 0 "+never+"}] [{shard 0 node-0 [node-0 node-1] 0}]]")
+	}
+}
+
+func TestStatusNamesAJudgeThatIsBehind(t *testing.T) {
+	n := newShop()
+	n.Judged = &judge.Need{AsOf: ago(30)}
+	want(t, ask(t, engineOf(n).Status).Problems, "[]")
+	n.Judged.AsOf, n.Backlog = ago(600), func(v *judge.View) { v.Trouble = "a file is damaged" }
+	if s := ask(t, engineOf(n).Status); s.Healthy || len(s.Problems) != 1 || !strings.HasSuffix(s.Problems[0], "so new ones don't page: a file is damaged") {
+		t.Errorf("healthy %v, problems %q", s.Healthy, s.Problems)
 	}
 }
 

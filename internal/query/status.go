@@ -3,6 +3,7 @@ package query
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -15,6 +16,9 @@ import (
 
 // maxHoldingBack bounds the sources of each kind in a status.
 const maxHoldingBack = 10
+
+// judgeBehindAfter is the lag at which LeasemapJudgeBehind pages.
+const judgeBehindAfter = time.Minute
 
 // Status answers GET /v1/status.
 func (e *Engine) Status(done func(*api.Status, *api.Error)) {
@@ -37,6 +41,10 @@ func (e *Engine) judgeStatus(r *reading, s *api.Status, done func()) {
 			s.Judge = &api.JudgeStatus{AsOf: v.AsOf.UTC(), BacklogSeconds: v.Backlog().Seconds(), Trouble: v.Trouble}
 			if v.Final > 0 {
 				s.Judge.FinalBefore = v.Final.Start().UTC()
+			}
+			if s.Healthy && v.AsOf > 0 && v.AsOf < r.asOf.Add(-judgeBehindAfter) { // Any other problem may be why.
+				problem := fmt.Sprintf("outages have not been judged for %s, so new ones don't page", age(r.asOf, v.AsOf))
+				s.Healthy, s.Problems = false, append(s.Problems, strings.TrimSuffix(problem+": "+v.Trouble, ": "))
 			}
 		}
 		e.cfg.Resume(done)

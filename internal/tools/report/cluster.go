@@ -109,6 +109,9 @@ func (p *Page) health(s *api.Status) {
 	for _, trouble := range s.Troubles {
 		p.line(notice, "  Working around: %s", trouble)
 	}
+	if j := s.Judge; j != nil && j.BacklogSeconds > 0 {
+		p.line(notice, "  Outages have yet to be judged in %s of history", duration(j.BacklogSeconds))
+	}
 }
 
 func behind(t, now time.Time) string {
