@@ -193,13 +193,8 @@ func (s *Screen) step(old *Screen, kind Kind, w *Window, samples []Sample, close
 		} else if isNew && !s.admit(old, at, key, c) {
 			return false
 		}
-		usual, bound := s.known[at].usual, &s.bounds[at]
-		if usual == maxUsual && uint64(c.Calls) < listedCalls && uint64(c.Bad) < listedBad {
-			*bound = max(0, *bound+listedEvidence[c.Calls][c.Bad])
-		} else {
-			*bound = raised(*bound, c, float64(usual))
-		}
-		if *bound >= suspicious {
+		usual := s.known[at].usual
+		if s.bounds[at] = raisedByPath(s.bounds[at], c, usual); s.bounds[at] >= suspicious {
 			return false
 		}
 		expected := float64(usual) * float64(c.Calls)
@@ -251,6 +246,14 @@ func raised(bound float32, c Count, usual float64) float32 {
 
 func evidenceFor(c Count, usual float64) float32 {
 	return float32(favours(c, max(c.share(), minRise*usual), usual))
+}
+
+// raisedByPath is raised, for one path's calls.
+func raisedByPath(bound float32, c Count, usual float32) float32 {
+	if usual == maxUsual && uint64(c.Calls) < listedCalls && uint64(c.Bad) < listedBad {
+		return max(0, bound+listedEvidence[c.Calls][c.Bad])
+	}
+	return raised(bound, c, float64(usual))
 }
 
 // Nearly every path has too few calls for a usual share under maxUsual. This spares those their logarithms, by their calls and bad calls.
