@@ -168,7 +168,6 @@ func (s *Screen) step(old *Screen, kind Kind, w *Window, samples []Sample, close
 		sums    [pools]Count
 		usuals  [pools]float64
 		unknown strangers
-		own     = &s.detectors[kind]
 	)
 	for len(samples) > 0 {
 		var c Count
@@ -202,6 +201,12 @@ func (s *Screen) step(old *Screen, kind Kind, w *Window, samples []Sample, close
 			sums[quietPaths], usuals[quietPaths] = sums[quietPaths].plus(c), usuals[quietPaths]+expected
 		}
 	}
+	return s.raiseSums(kind, sums, usuals, unknown)
+}
+
+// raiseSums reports whether the bounds of a detector's sums stay low. Usuals has the bad calls that are usual among them.
+func (s *Screen) raiseSums(kind Kind, sums [pools]Count, usuals [pools]float64, unknown strangers) bool {
+	own := &s.detectors[kind]
 	for which, c := range sums {
 		if c.Calls > 0 {
 			own.sums[which] = raised(own.sums[which], c, usuals[which]/float64(c.Calls))
