@@ -43,7 +43,10 @@ func (j *judging) findOnSum(which int) {
 			own.Score += float64(c.Bad) - breakEven*j.Paths[i].usual()*float64(c.Calls)
 		}
 	}
-	if own.Score = max(own.Score, 0); own.Score == 0 || bad == 0 {
+	if own.Score <= 0 {
+		*own = pool{} // A window with no calls then changes no byte of a packed state.
+	}
+	if own.Score == 0 || bad == 0 {
 		return
 	}
 	free := j.pooled(which)

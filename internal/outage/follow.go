@@ -2,6 +2,7 @@ package outage
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
@@ -47,6 +48,7 @@ func (l *detector) outage(id int) *open {
 
 // follow takes an outage through this window.
 func (j *judging) follow(o *open) {
+	o.Victims = slices.Clip(o.Victims) // The state before has them too.
 	if o.Fresh = o.Fresh && (j.w.Partial || !o.Sure); o.Wide {
 		for _, p := range j.members(0) {
 			if p.Cleared == 0 && len(p.Cells) == 1 { // It is new.
@@ -209,8 +211,9 @@ func (j *judging) recover(o *open, first int) {
 
 // leave frees a member. Its first n cells lie in the outage, which went on for it until the given window at most.
 func (j *judging) leave(o *open, p *path, n int, until hop.Window) {
-	if victims := p.victims(o, n, until); len(victims) > 0 {
-		o.Victims = slices.Concat(o.Victims, victims)
+	for _, v := range p.victims(o, n, until) {
+		v.Path, v.RejectedAt = v.clone(), strings.Clone(v.RejectedAt) // Or it would keep all names of a packed state.
+		o.Victims = append(o.Victims, v)
 	}
 	p.Outage, p.Hurt, p.Recent, p.Logged = 0, nil, Count{}, Count{}
 	p.Elsewhere, p.Ports, p.RecentPorts = 0, nil, nil

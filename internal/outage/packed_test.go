@@ -8,16 +8,16 @@ import (
 	"testing"
 )
 
-// fill sets each field that a state with no outage may have, or by chance leaves it zero.
-func fill(v reflect.Value, random *rand.Rand, chance float64) {
+// fill sets each field but those that are left out, or by chance leaves it zero.
+func fill(v reflect.Value, random *rand.Rand, chance float64, leftOut []string) {
 	if kind := v.Kind(); kind != reflect.Struct && kind != reflect.Array && random.Float64() >= chance {
 		return
 	}
 	switch v.Kind() {
 	case reflect.Struct:
 		for field, value := range v.Fields() {
-			if field.IsExported() && !slices.Contains([]string{"detector.Open", "path.Outage", "path.Hurt"}, v.Type().Name()+"."+field.Name) {
-				fill(value, random, chance)
+			if field.IsExported() && !slices.Contains(leftOut, v.Type().Name()+"."+field.Name) {
+				fill(value, random, chance, leftOut)
 			}
 		}
 	case reflect.Slice:
@@ -26,11 +26,11 @@ func fill(v reflect.Value, random *rand.Rand, chance float64) {
 		fallthrough
 	case reflect.Array:
 		for i := range v.Len() {
-			fill(v.Index(i), random, chance)
+			fill(v.Index(i), random, chance, leftOut)
 		}
 	case reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
-		fill(v.Elem(), random, chance)
+		fill(v.Elem(), random, chance, leftOut)
 	case reflect.String:
 		v.SetString(strconv.Itoa(random.Int()))
 	case reflect.Bool:
@@ -49,13 +49,19 @@ func TestPackingKeepsEveryFieldOfAState(t *testing.T) {
 	var packer Packer
 	for seed := range uint64(1000) {
 		var s State
-		fill(reflect.ValueOf(&s).Elem(), rand.New(rand.NewPCG(seed, 0)), []float64{0.1, 0.2, 0.5, 1}[seed%4])
+		leftOut := []string{"detector.Open", "path.Outage", "path.Hurt"}
+		if seed%8 >= 4 {
+			leftOut = nil
+		}
+		if fill(reflect.ValueOf(&s).Elem(), rand.New(rand.NewPCG(seed, 0)), []float64{0.1, 0.2, 0.5, 1}[seed%4], leftOut); seed%8 >= 4 && !s.GoesOn() {
+			s.Lanes[Errors].Open = []open{{ID: 1}}
+		}
 		rest := packer.Pack(&s)
 		got := packer.Unpack(&rest)
 		for kind := range got.Lanes {
 			got.Lanes[kind].spare = nil
 		}
-		if rest.Live != nil || !reflect.DeepEqual(got, s) {
+		if (rest.Live != nil) != s.GoesOn() || !reflect.DeepEqual(got, s) {
 			t.Fatalf("seed %d: the state was\n%.2000v\nand is\n%.2000v", seed, s, got)
 		}
 	}

@@ -78,7 +78,7 @@ func (p *path) now(w hop.Window) (c cell, ok bool) {
 func (j *judging) countRows() {
 	var unknown strangers
 	old := j.Paths
-	j.Paths, j.spare = slices.Grow(j.spare[:0], roomFor(len(old))), nil
+	j.Paths, j.lent, j.spare = slices.Grow(j.spare[:0], roomFor(len(old))), j.spare != nil, nil
 	for rows := range byPath(j.signal.Rows) {
 		for len(old) > 0 && old[0].Compare(rows[0].Path) < 0 {
 			j.Paths, old = append(j.Paths, old[0]), old[1:]
@@ -207,19 +207,21 @@ func (j *judging) count(p *path, rows []Row, known *path) bool {
 		return false
 	}
 	c.Elsewhere, p.Elsewhere = p.Elsewhere, 0
-	p.Last, p.Cells, p.Busy = c.At, with(p.Cells, c), c.Calls > quietCalls
+	if !j.lent {
+		p.Cells = slices.Clip(p.Cells)
+	}
+	p.Last, p.Cells, p.Busy = c.At, append(p.Cells, c), c.Calls > quietCalls
 	return true
 }
 
 // trimPaths drops the cells that can be no outage's start, and the paths that have been idle for a day.
 func (j *judging) trimPaths() {
 	now := j.w.At
+	j.foldMembers()
 	for i := range j.Paths {
 		p := &j.Paths[i]
 		switch {
-		case p.Last != now:
-		case p.Outage != 0:
-			p.fold(j.outage(p.Outage))
+		case p.Last != now || p.Outage != 0:
 		default:
 			keep := len(suspect(p.Cells, p.usual()))
 			for which, pool := range j.Pools {
@@ -272,9 +274,13 @@ func summed(paths []*path, since hop.Window) (cells []cell, usual float64) {
 	var calls int64
 	for _, p := range paths {
 		own := from(p.Cells, since)
-		for _, c := range own {
-			i, found := slices.BinarySearchFunc(cells, c.At, func(c cell, w hop.Window) int { return int(c.At - w) })
-			if !found {
+		i := len(cells)
+		for k := range slices.Backward(own) {
+			c := &own[k]
+			for i > 0 && cells[i-1].At >= c.At {
+				i--
+			}
+			if i == len(cells) || cells[i].At != c.At {
 				cells = slices.Insert(cells, i, cell{At: c.At, Before: c.Before})
 			}
 			cells[i].Count = cells[i].plus(c.Count)

@@ -1,7 +1,7 @@
 package outage
 
 import (
-	"maps"
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -24,15 +24,44 @@ type failures struct {
 
 // failingPorts returns, in order, those whose failures in some cells are so much evidence, even if all good calls were theirs.
 func failingPorts(cells []cell, usual, evidence float64) []uint16 {
-	bad, good := map[uint16]int64{}, int64(0)
-	for _, c := range cells {
-		good += c.Calls - c.Bad + c.Elsewhere
+	var few [4]failures
+	return portTally{bad: few[:0]}.plus(cells).failing(usual, evidence)
+}
+
+// A portTally has the failures of some cells, in which a port may come again, and their good calls.
+type portTally struct {
+	bad  []failures
+	good int64
+}
+
+func (t portTally) plus(cells []cell) portTally {
+	for i := range cells {
+		c := &cells[i]
+		t.good += c.Calls - c.Bad + c.Elsewhere
 		for _, f := range c.Ports {
-			bad[f.Port] += f.Bad
+			if n := len(t.bad) - 1; n >= 0 && t.bad[n].Port == f.Port {
+				t.bad[n].Bad += f.Bad
+			} else {
+				t.bad = append(t.bad, f)
+			}
 		}
 	}
-	maps.DeleteFunc(bad, func(_ uint16, n int64) bool { return excess(Count{good + n, n}, usual) < evidence })
-	return slices.Sorted(maps.Keys(bad))
+	return t
+}
+
+func (t portTally) failing(usual, evidence float64) (ports []uint16) {
+	slices.SortFunc(t.bad, func(f, g failures) int { return cmp.Compare(f.Port, g.Port) })
+	var n int64
+	for i, f := range t.bad {
+		if n += f.Bad; i+1 < len(t.bad) && t.bad[i+1].Port == f.Port {
+			continue
+		}
+		if excess(Count{t.good + n, n}, usual) >= evidence {
+			ports = append(ports, f.Port)
+		}
+		n = 0
+	}
+	return ports
 }
 
 // ports returns those at which a member has failed beyond chance, or any at which it has failed if there are none.
@@ -46,16 +75,16 @@ func (p *path) ports() []uint16 {
 
 // notePorts follows a window with bad calls.
 func (j *judging) notePorts(o *open, members []*path) {
-	var all []cell
+	var all portTally
 	for _, p := range members {
 		cells := from(p.Cells, o.Stretch[0].At)
 		if ports := failingPorts(cells, p.usual(), strong); len(ports) > 0 {
 			p.RecentPorts = ports[:min(len(ports), maxPorts)]
 			p.Ports = inserted(p.Ports, p.RecentPorts...)
 		}
-		all = append(all, cells...)
+		all = all.plus(cells)
 	}
-	for _, port := range failingPorts(all, o.Usual, strong) {
+	for _, port := range all.failing(o.Usual, strong) {
 		if o.Kind == FailedFlows && !isIn(j.presumed, port) {
 			o.Ports = inserted(o.Ports, port)
 		}
@@ -104,7 +133,7 @@ func (s *State) presumedOpen(w *Window) (ports []uint16) {
 
 // beganAfter reports whether a path, which may be nil, has failed at a port, and at none before a window.
 func (p *path) beganAfter(w hop.Window, port uint16) bool {
-	return p != nil && len(p.Cells) > 0 && p.Cells[0].At >= w && isIn(p.ports(), port)
+	return p != nil && len(p.Cells) > 0 && p.Cells[0].At >= w && (p.Hurt == nil || p.Hurt.Since >= w) && isIn(p.ports(), port)
 }
 
 // scanned stands for the ports of a scan.
@@ -146,7 +175,11 @@ func inserted(set []uint16, ports ...uint16) []uint16 {
 }
 
 // AtClosedPorts returns the paths that fail at ports which have never answered.
-func (s *State) AtClosedPorts() (victims []Victim) {
+func (p *Packer) AtClosedPorts(of *Packed) (victims []Victim) {
+	if of.Live == nil || len(of.Live.Open[ClosedPort]) == 0 {
+		return nil
+	}
+	s := p.Unpack(of)
 	for _, p := range s.Lanes[ClosedPort].Paths {
 		if p.Hurt != nil {
 			victims = append(victims, Victim{Path: p.Path, Since: p.Hurt.Since, Ports: p.ports()})

@@ -81,6 +81,11 @@ func (j *judging) hasCarried(p *path, behind Path) bool {
 	if find(j.through, behind) != nil {
 		return true
 	}
+	if p.Hurt != nil {
+		if _, found := slices.BinarySearchFunc(p.Hurt.Behind, behind, hit.Compare); found {
+			return true
+		}
+	}
 	has := func(c cell) bool { return c.carries(behind) }
 	return p.Carries != nil && slices.ContainsFunc(p.Carries.Relayed, has) || slices.ContainsFunc(p.Cells, has)
 }

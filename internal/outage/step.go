@@ -47,8 +47,8 @@ func (s *State) GoesOn() bool {
 }
 
 // GoesOnAtReleased reports whether one does that has calls to addresses which the service last held.
-func (s *State) GoesOnAtReleased() bool {
-	return slices.ContainsFunc(s.Lanes[FailedFlows].Open, func(o open) bool { return o.Released })
+func (l *Live) GoesOnAtReleased() bool {
+	return slices.ContainsFunc(l.Open[FailedFlows], func(o open) bool { return o.Released })
 }
 
 // Withheld returns the first open window that may show an outage once it has settled and shown its callers to be no ghosts, or 0.
@@ -86,7 +86,7 @@ type detector struct {
 	// Strangers bounds the evidence of an outage in the open windows' calls that have no path yet. Withheld is the one in which that became conclusive, or 0.
 	Strangers float32    `cbor:",omitempty"`
 	Withheld  hop.Window `cbor:",omitempty"`
-	// spare, unless nil, is lent for the paths of the next step.
+	// spare, unless nil, is lent for the paths of the next step, and so is the room after each path's cells.
 	spare []path
 }
 
@@ -103,7 +103,9 @@ type judging struct {
 	logged detector
 	// before is Total before this window.
 	before Count
-	ended  []Outage
+	// lent means that the detector had a spare.
+	lent  bool
+	ended []Outage
 }
 
 func (j *judging) run() {
@@ -124,4 +126,5 @@ func (j *judging) run() {
 		j.redate(&j.Open[i])
 	}
 	j.trimPaths()
+	j.sumBygones()
 }

@@ -60,15 +60,15 @@ func (p *path) start(o *open) hop.Window {
 // level returns the share of bad calls that a victim would have.
 func (o *open) level(usual float64) float64 { return max(o.Level, level(sum(o.Cells), usual)) }
 
-// fold keeps a member's cells within maxCells.
-func (p *path) fold(o *open) {
-	if len(p.Cells) <= maxCells {
+// fold keeps a member's cells within a number, but for those of its outage's stretch.
+func (p *path) fold(o *open, keep int) {
+	if keep = min(max(keep, len(from(p.Cells, o.Stretch[0].At))), maxCells); len(p.Cells) <= keep {
 		return
 	}
-	if p.Cells[0].Bad > 0 && !p.staysBystander(o) {
+	if sum(p.Cells[:len(p.Cells)-keep]).Bad > 0 && !p.staysBystander(o) {
 		p.setHurt(o)
 	}
-	n := max(0, len(p.Cells)-maxCells)
+	n := max(0, len(p.Cells)-keep)
 	if p.Hurt != nil && n > 0 {
 		p.Hurt = p.Hurt.plus(p.Cells[:n])
 		p.foldUntried(p.Cells[n-1].At + 1)
@@ -82,7 +82,7 @@ func (p *path) foldUntried(until hop.Window) {
 	h.Behind = slices.Clone(h.Behind)
 	for _, e := range p.Untried {
 		if calls := p.untried(e.Entry.Path, h.Since, until); calls > 0 {
-			i, found := slices.BinarySearchFunc(h.Behind, e.Entry.Path, func(h hit, q Path) int { return h.Compare(q) })
+			i, found := slices.BinarySearchFunc(h.Behind, e.Entry.Path, hit.Compare)
 			if e.Entry.Calls = 0; !found {
 				h.Behind = slices.Insert(h.Behind, i, hit{Entry: e.Entry})
 			}
@@ -182,10 +182,15 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 // report returns an outage as it stands.
 func (l *detector) report(o *open) Outage {
 	out := o.Outage
-	out.Count, out.Victims = l.Total.minus(o.Before), slices.Clone(o.Victims)
-	for _, p := range l.members(o.ID) {
+	members := l.members(o.ID)
+	out.Count, out.Victims = l.Total.minus(o.Before), slices.Clip(o.Victims)
+	out.Victims = slices.Grow(out.Victims, len(members)+1)
+	for _, p := range members {
 		out.Victims = append(out.Victims, p.victims(o, len(p.Cells), 0)...)
 	}
 	slices.SortStableFunc(out.Victims, func(a, b Victim) int { return cmp.Or(a.Compare(b.Path), cmp.Compare(a.Since, b.Since)) })
+	if 2*len(out.Victims) <= cap(out.Victims) { // Most members were spared.
+		out.Victims = append([]Victim(nil), out.Victims...)
+	}
 	return out
 }

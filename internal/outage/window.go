@@ -8,6 +8,7 @@ package outage
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/packed"
@@ -47,6 +48,11 @@ func (p Path) Compare(q Path) int {
 	}
 	return cmp.Or(cmp.Compare(p.Region, q.Region), cmp.Compare(p.Via, q.Via),
 		cmp.Compare(packed.Bit(p.Relay), packed.Bit(q.Relay)), cmp.Compare(p.RelayPort, q.RelayPort))
+}
+
+func (p Path) clone() Path {
+	p.Caller, p.Via, p.Region = strings.Clone(p.Caller), strings.Clone(p.Via), strings.Clone(p.Region)
+	return p
 }
 
 // A Row has some of a path's calls in one window. A path may have several.

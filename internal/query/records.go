@@ -56,6 +56,7 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 			} else if r.unjudged == "" {
 				r.incomplete = why
 			}
+			r.incomplete = cmp.Or(r.incomplete, r.whyDoubted(view, false))
 			e.excuseLateRelays(r, func() { done(r) })
 		})
 	})
@@ -100,7 +101,33 @@ func (r *reading) whyIncomplete(view *judge.View) string {
 	case slices.ContainsFunc(view.Withheld, isOwed):
 		return "New callers' calls have failed in windows that have just settled. They have yet to be judged, so their outages may be missing."
 	}
-	return ""
+	return r.whyDoubted(view, true)
+}
+
+// whyDoubted names the callees of a question that a bug has kept from being judged, or else those whose callers were summed.
+// A sum shows any fault that hits most callers, and may last for good, so it makes no answer stale.
+func (r *reading) whyDoubted(view *judge.View, bug bool) string {
+	var names []string
+	inRange := func(d observe.Doubt) bool {
+		return d.Bug == bug && overlaps(d.From, d.To, r.question.From, r.question.To)
+	}
+	for i := 0; view != nil && i < len(view.Doubted); i++ {
+		if d := &view.Doubted[i]; slices.ContainsFunc(d.Doubts, inRange) && r.asksCallee(&outage.Record{}, r.view.Regions.StoredName(d.Name.Region, d.Name.Service)) {
+			names = append(names, d.Name.Service)
+		}
+	}
+	names = slices.Compact(names)
+	list := strings.Join(head(names, namedSources), ", ")
+	if n := len(names) - namedSources; n > 0 {
+		list += fmt.Sprintf(" and %d more", n)
+	}
+	switch {
+	case len(names) == 0:
+		return ""
+	case bug:
+		return fmt.Sprintf("A bug has kept the calls to %s from being judged, so their outages may be missing or out of date. The nodes' logs have its cause.", list)
+	}
+	return fmt.Sprintf("The callers of %s were too many to judge apart, so an outage that hits few of them may be missing.", list)
 }
 
 const (

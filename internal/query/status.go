@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -38,7 +39,7 @@ func (e *Engine) judgeStatus(r *reading, s *api.Status, done func()) {
 	}
 	e.cfg.Node.Outages(judge.Need{AsOf: r.asOf.Add(-2 * time.Second)}, func(v *judge.View) {
 		if v != nil {
-			s.Judge = &api.JudgeStatus{AsOf: v.AsOf.UTC(), BacklogSeconds: v.Backlog().Seconds(), Trouble: v.Trouble}
+			s.Judge = &api.JudgeStatus{AsOf: v.AsOf.UTC(), BacklogSeconds: v.Backlog().Seconds(), Trouble: cmp.Or(v.Trouble, v.Stuck())}
 			if v.Final > 0 {
 				s.Judge.FinalBefore = v.Final.Start().UTC()
 			}

@@ -38,7 +38,7 @@ type chain struct {
 	asOf, wholeAsOf hop.Time
 }
 
-// A link has the results up to the end of one input. If the next is large, it keeps its state only while a head pass may go on from there.
+// A link has the results up to the end of one input. If the next is large or its state is dear, it keeps that only while a head pass may go on from there.
 type link struct {
 	reading
 	state               *observe.State
@@ -126,7 +126,7 @@ func (c *chain) add(r reading) {
 		}
 		c.first, c.links = oldest, slices.Delete(c.links, 0, 1)
 	}
-	if n := len(c.links); n > 2 && c.links[n-2].large && !c.links[n-2].filling() {
+	if n := len(c.links); n > 2 && (c.links[n-2].large || c.links[n-3].state.IsDear()) && !c.links[n-2].filling() {
 		c.links[n-3].state = nil
 	}
 	c.first.in = nil
@@ -218,6 +218,7 @@ func (c *chain) view(start hop.Window, serial uint64) *View {
 	for i := range c.ended {
 		v.recent = append(v.recent, c.ended[i].Record)
 	}
-	v.recent = append(v.recent, tip.state.Ongoing()...)
+	ongoing, doubted := tip.state.Report()
+	v.recent, v.Doubted = append(v.recent, ongoing...), doubted
 	return v
 }

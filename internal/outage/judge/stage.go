@@ -62,6 +62,8 @@ type Stage struct {
 	// wanted says that somebody has asked for a newer view, and woken that the executor has a turn coming.
 	wanted, woken atomic.Bool
 	wholePasses   atomic.Uint64
+	// bugLogged means that the log has one that stopped only a service. Each pass meets it again.
+	bugLogged atomic.Bool
 
 	// These belong to executor. The runner is nil unless this node judges.
 	runner             *runner

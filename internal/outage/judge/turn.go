@@ -101,6 +101,9 @@ func (t *turn) step(next reading) error {
 	if err := t.guarded(func() { p.add(next) }); err != nil {
 		return err
 	}
+	if bug := p.tip().state.Bug(); bug != "" && t.bugLogged.CompareAndSwap(false, true) {
+		t.env.Log().Error("the outage judge has a bug, and passes over one service", "cause", bug)
+	}
 	if len(p.links) > 0 {
 		p.inputs++
 	}

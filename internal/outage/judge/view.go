@@ -8,6 +8,7 @@ package judge
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -52,6 +53,8 @@ type header struct {
 	// Lost has the stretches that were rolled up before they could be judged apart. Withheld has what was judged as open, and may be an outage.
 	Lost     [][2]hop.Window    `cbor:",omitempty"`
 	Withheld []observe.Withheld `cbor:",omitempty"`
+	// Doubted has the services whose callers were summed, or that met a bug.
+	Doubted []observe.Doubted `cbor:",omitempty"`
 	// Trouble says why the judge's last attempt failed, or is empty.
 	Trouble string
 	// Serial names the recent records.
@@ -136,4 +139,14 @@ func (v *View) Select(from, to hop.Window, wanted func(*outage.Record) bool) (fo
 		return cmp.Or(cmp.Compare(a.Since, b.Since), cmp.Compare(a.Service, b.Service), cmp.Compare(a.Region, b.Region), cmp.Compare(a.Kind, b.Kind))
 	})
 	return found
+}
+
+// Stuck says which service a bug has kept from being judged in the last minute, or is empty.
+func (v *View) Stuck() string {
+	for _, s := range v.Doubted {
+		if last := s.Doubts[len(s.Doubts)-1]; last.Bug && last.To.Start().Add(time.Minute) > v.AsOf {
+			return fmt.Sprintf("%v, and passes over %q", errBug, s.Name.Service)
+		}
+	}
+	return ""
 }

@@ -1,9 +1,12 @@
 package observe
 
 import (
+	"cmp"
 	"math/bits"
 	"slices"
 
+	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/outage"
 )
 
@@ -63,5 +66,50 @@ func (t *stepping) makeRoom(s service) service {
 
 // with returns a copy that has another state.
 func (s *judged) with(state outage.Packed) *judged {
-	return &judged{Name: s.Name, State: state, Trace: s.Trace, Many: s.Many, Last: s.Last, CoarseBefore: s.CoarseBefore}
+	return &judged{Name: s.Name, State: state, Trace: s.Trace, Many: s.Many, Last: s.Last, CoarseBefore: s.CoarseBefore, Doubts: s.Doubts}
+}
+
+// dearBytes is a variable for tests.
+var dearBytes = 8 << 20
+
+// IsDear reports whether the state shares so little with the one before that a chain can't keep one for each window.
+func (b *State) IsDear() bool { return b != nil && b.unshared > dearBytes }
+
+// Beyond manyServices a state forgets idle ones that hold no address, and beyond five times that any idle ones. It is a variable for tests.
+var manyServices = 50_000
+
+// idleAfter is how long a service must have had no call for that, and how often it is done.
+const idleAfter = 10 * history.Minute
+
+// forgetIdlest keeps a new state's services within bounds. It goes by the windows that have calls, since replicas cut the others differently.
+func (b *State) forgetIdlest(in *Input, before *State) {
+	if len(b.services) <= manyServices || in.Finality != outage.Final || in.count == 0 || before.lastCall()/idleAfter == in.At/idleAfter {
+		return
+	}
+	var idle []*service
+	for i := range b.services {
+		if s := &b.services[i]; s.State.Live == nil && s.screen == nil && in.At-s.Last > idleAfter {
+			idle = append(idle, s)
+		}
+	}
+	slices.SortStableFunc(idle, func(s, t *service) int { return cmp.Compare(s.Last, t.Last) })
+	left, t := len(b.services), new(stepping)
+	forget := func(beyond int, may func(Name) bool) {
+		for i := 0; i < len(idle) && left > beyond; i++ {
+			if s := idle[i]; s.judged != nil && may(s.Name) {
+				s.judged, left = nil, left-1
+			}
+		}
+	}
+	forget(manyServices, func(name Name) bool { return t.lacksAddress(in, party{Name: name, Idle: true}) })
+	forget(5*manyServices, func(Name) bool { return true })
+	b.services = slices.DeleteFunc(b.services, func(s service) bool { return s.judged == nil })
+}
+
+// lastCall returns the latest window in which any service had one.
+func (b *State) lastCall() (last hop.Window) {
+	for _, s := range b.services {
+		last = max(last, s.Last)
+	}
+	return last
 }

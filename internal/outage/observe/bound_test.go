@@ -26,7 +26,7 @@ type scene struct {
 	mostRows int
 }
 
-func newScene(t *testing.T, services, shards int, v compat.Version) *scene {
+func newScene(t testing.TB, services, shards int, v compat.Version) *scene {
 	t.Helper()
 	s := &scene{fleet: newFleet(t, services, 0)}
 	s.view.Layout, s.view.Rules = hop.NewLayout(shards), v
@@ -42,10 +42,11 @@ func (s *scene) rowsOf(at hop.Window, i, shards int, q shard.Question) (w shard.
 		plain, direct := hop.NewParty(id, hop.Plain), collapse.PathID(len(w.Paths))
 		w.Paths = append(w.Paths, collapse.Path{Callee: id, Entry: plain},
 			collapse.Path{Callee: id, Entry: plain, Port: 80, Kind: hop.Failure}, collapse.Path{Callee: id, Entry: plain, Port: 80, Kind: hop.Answered})
-		if i == 0 {
-			w.Rows = append(w.Rows, shard.WindowRow{Path: direct + 2, Count: hop.Count{Flows: 1}})
-		}
+		answers := i == 0
 		s.calls(at, callee, func(caller int, c hop.Count) {
+			if answers {
+				w.Rows, answers = append(w.Rows, shard.WindowRow{Path: direct + 2, Count: hop.Count{Flows: 1}}), false
+			}
 			if (caller+callee)%shards != i {
 				return
 			}
@@ -109,7 +110,7 @@ func paging(b *State) map[string][]string {
 	return pages
 }
 
-func bookOf(t *testing.T, b *State) []byte {
+func bookOf(t testing.TB, b *State) []byte {
 	t.Helper()
 	var book bytes.Buffer
 	if err := b.Encode(&book, compat.Newest); err != nil {

@@ -32,11 +32,9 @@ func (b *State) followTenancies(in *Input, more map[Name][]call) (all []tenancy)
 	}
 	var sought []tenancy
 	var since []hop.Window
+	var packer outage.Packer
 	for _, s := range b.services {
-		if s.State.Live == nil {
-			continue
-		}
-		for _, v := range s.State.Live.AtClosedPorts() {
+		for _, v := range packer.AtClosedPorts(&s.State) {
 			for _, port := range v.Ports {
 				t := tenancy{Lead: lead{Dial: dial{Path: v.Path, Port: port}}, Tenant: s.Name}
 				if at := slices.IndexFunc(b.tenancies, func(u tenancy) bool { return u.Tenant == t.Tenant && u.Lead.Dial == t.Lead.Dial }); at >= 0 {

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"io"
 	"iter"
@@ -37,6 +38,9 @@ type State struct {
 	ended          []outage.Record
 	// lost has the rests of the hours that were rolled up when a part had been judged.
 	lost [][2]hop.Window
+	// bug is one that the last step met, and unshared about how many bytes that has added for outages.
+	bug      string
+	unshared int
 }
 
 // A service is what a state has of one.
@@ -61,6 +65,7 @@ type judged struct {
 	Many  bool          `cbor:",omitempty"`
 	// Last is its latest window with calls, and CoarseBefore the end of the latest that was an hour's.
 	Last, CoarseBefore hop.Window `cbor:",omitempty"`
+	Doubts             []Doubt    `cbor:",omitempty"`
 
 	once   sync.Once
 	screen *outage.Screen
@@ -83,14 +88,8 @@ func (b *State) Ended() []outage.Record {
 }
 
 // Ongoing returns the outages that go on, by service.
-func (b *State) Ongoing() (records []outage.Record) {
-	for i := 0; b != nil && i < len(b.services); i++ {
-		if s := b.services[i]; s.State.Live != nil {
-			ongoing := s.State.Live.Ongoing()
-			s.Trace.Explain(ongoing)
-			records = s.appendRecords(records, ongoing, false)
-		}
-	}
+func (b *State) Ongoing() []outage.Record {
+	records, _ := b.Report()
 	return records
 }
 
@@ -128,14 +127,16 @@ func (b *State) Step(in *Input) *State {
 	crowded := b.crowded()
 	cuts := divide(in.count, len(in.parties), func(party int) uint32 { return in.starts[party].rows })
 	for _, t := range inParts(cuts, func(from, to int) *stepping {
-		t := &stepping{deferred: deferred, crowded: crowded}
+		t := &stepping{deferred: deferred, crowded: crowded, sums: in.hasSums()}
 		t.merge(among(b.services, func(s service) Name { return s.Name }, in, from, to), now.shares(from, to, among(more, func(n Name) Name { return n }, in, from, to)))
 		return t
 	}) {
 		if next.services, next.ended = append(next.services, t.services...), append(next.ended, t.ended...); t.defers {
 			next.deferred = deferred
 		}
+		next.bug, next.unshared = cmp.Or(next.bug, t.bug), next.unshared+t.unshared
 	}
+	next.forgetIdlest(in, b)
 	return next
 }
 
@@ -214,8 +215,11 @@ type stepping struct {
 	// crowded says which counts of paths to halve, and full that the service in hand may have no new one.
 	crowded func(paths int) bool
 	full    bool
-	// defers means that some service has a screen.
-	defers bool
+	// defers means that some service has a screen, and sums that the input has summed callers.
+	defers, sums bool
+	// bug and unshared are as in a State.
+	bug      string
+	unshared int
 	// holding is nil until it is needed.
 	holding func(hop.ServiceID, hop.Time) bool
 }
@@ -232,10 +236,13 @@ func (t *stepping) lacksAddress(in *Input, p party) bool {
 	return !known || !t.holding(id, in.End.Start()-1)
 }
 
-// step adds a service as it is after its share of the input, unless it is forgotten.
-func (t *stepping) step(s service, own *share) {
+// tryStep adds a service as it is after its share of the input, unless it is forgotten.
+func (t *stepping) tryStep(s service, own *share) {
 	in, mayDefer := own.in, len(t.deferred) <= maxDeferred
-	switch s = t.makeRoom(s); {
+	if s = t.makeRoom(s); t.full && own.hasCalls() || t.sums && own.isSummed() {
+		s.judged = s.doubting(Doubt{From: in.At, To: in.End})
+	}
+	switch {
 	case s.State.Live != nil, s.screen != nil && !mayDefer:
 		s = t.judge(s, own)
 	case !own.hasCalls():
@@ -280,6 +287,7 @@ func (t *stepping) judge(old service, own *share) service {
 	if s.State = t.packer.Pack(&state); s.State.Live == nil && own.in.Finality != outage.Final {
 		s.once.Do(func() { s.screen = state.Screen() })
 	}
+	t.unshared += s.State.BytesBeside(&old.State)
 	return service{judged: s}
 }
 
