@@ -20,7 +20,11 @@ func (s *source) hearBatch(r *run, b *wire.Batch, isNew bool, now time.Duration)
 	if s.State == api.SourceDeclared { // Otherwise an import's hold has come first, unless it was given up and this batch is delayed.
 		s.noticeImport(r)
 	}
-	r.Watch.learnFrom(b, hop.Time(b.First()))
+	if first := r.Watch.First; first != 0 && first <= hop.Time(b.Earliest) {
+		r.Watch.learn(b) // Its first flow is no news, and finding that costs more than all else that a replica does with a batch.
+	} else {
+		r.Watch.learnFrom(b, hop.Time(b.First()))
+	}
 	request := progress.Request{Novelty: progress.Repeat, CompleteBefore: hop.Time(b.CompleteBefore), Newest: hop.Time(b.Latest)}
 	request.Unbroken = min(s.unbroken(0), max(s.Newest, request.Newest))
 	if isNew {
