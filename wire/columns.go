@@ -113,25 +113,36 @@ func (c *Columns) checkKinds(b *Batch) error {
 // checkMarks makes sure that the header's count can be trusted without decoding. It also keeps
 // the other marks free for later releases to give a meaning.
 func (c *Columns) checkMarks(uncounted int) error {
-	var marks []uint32 // Stays empty if every record counts.
+	var union uint32
+	var sum uint64
 	if c.Marked() {
-		if all := c.Marks(); slices.Max(all) > MarkFailed {
-			marks = all
+		for _, m := range c.Marks() {
+			union, sum = union|m, sum+markWeights[m%(1<<MarkBits)]
 		}
 	}
-	for _, m := range marks {
-		switch {
-		case m>>MarkBits != 0:
-			return errors.New("a flow has an unknown mark")
-		case m&(MarkWitness|MarkTranslated|MarkFailed) == MarkTranslated:
-			return errors.New("only a witness can be translated")
-		}
-	}
-	if CountUncounted(marks) != uncounted {
+	switch {
+	case union>>MarkBits != 0:
+		return errors.New("a flow has an unknown mark")
+	case sum >= misfitWeight:
+		return errors.New("only a witness can be translated")
+	case sum != uint64(uncounted):
 		return errors.New("the batch's marks don't fit its count of witnesses and undirected flows")
 	}
 	return nil
 }
+
+// misfitWeight is more than any batch has flows.
+const misfitWeight = 1 << 32
+
+// markWeights has 1 for the marks of an uncounted record, and misfitWeight for those that no record may have.
+var markWeights = func() (weights [1 << MarkBits]uint64) {
+	for m := range weights {
+		if weights[m] = uint64(CountUncounted([]uint32{uint32(m)})); m&(MarkWitness|MarkTranslated|MarkFailed) == MarkTranslated {
+			weights[m] = misfitWeight
+		}
+	}
+	return weights
+}()
 
 // CountUncounted returns how many of the records with these marks are in no total of flows.
 func CountUncounted(marks []uint32) (n int) {
