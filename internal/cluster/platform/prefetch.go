@@ -8,17 +8,20 @@ const cacheLineBytes = 64
 // does not wait for them. A place outside the table does no harm.
 func Prefetch[T any, P ~uint32](table []T, places []P) {
 	if len(table) > 0 && len(places) > 0 {
-		size := unsafe.Sizeof(table[0])
-		bytes := unsafe.Slice((*byte)(unsafe.Pointer(&table[0])), uintptr(len(table))*size)
-		prefetch(bytes, size, unsafe.Slice((*uint32)(unsafe.Pointer(&places[0])), len(places)))
+		prefetch(bytesOf(table), unsafe.Sizeof(table[0]), unsafe.Slice((*uint32)(unsafe.Pointer(&places[0])), len(places)))
 	}
 }
 
-// PrefetchStart is Prefetch for the first 4 KiB of data.
-func PrefetchStart(data []byte) {
-	if len(data) > 0 {
+// PrefetchStart is Prefetch for the first 4 KiB of a list.
+func PrefetchStart[T any](list []T) {
+	if len(list) > 0 {
+		data := bytesOf(list)
 		prefetch(data, cacheLineBytes, firstLines[:min(len(firstLines), 1+len(data)/cacheLineBytes)])
 	}
+}
+
+func bytesOf[T any](list []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(&list[0])), uintptr(len(list))*unsafe.Sizeof(list[0]))
 }
 
 var firstLines = func() (lines [64]uint32) {

@@ -20,7 +20,7 @@ type counter struct {
 	cells []cell
 	used  int
 	// queues has flows that are yet to be summed, by a hash of their hops.
-	queues *[queueCount][]hop.Key
+	queues *lanes[hop.Key]
 }
 
 func (c *counter) home(k hop.Key) uint64 {
@@ -66,12 +66,7 @@ func (c *counter) put(keys []hop.Key, flows int64) {
 // A window with over busyRows rows has more than the processor's cache holds. Its further
 // flows wait in queues, and each of those is summed alone, in a table that fits even when sparse.
 const (
-	busyRows   = 4096
-	queueBits  = 6
-	queueCount = 1 << queueBits
-	// keptQueue is the room that a queue keeps however little it is used. Each window begins with a
-	// small part of a block, and then needs room for whole ones.
-	keptQueue = 1 << 15
+	busyRows = 4096
 
 	dense, sparse = 3, 8
 )
@@ -83,12 +78,12 @@ func (c *counter) count(keys []hop.Key) {
 		return
 	}
 	if c.queues == nil {
-		c.queues = new([queueCount][]hop.Key)
+		c.queues = new(lanes[hop.Key])
 	}
 	queues := c.queues
+	queues.open()
 	for _, k := range keys {
-		q := &queues[uint64(k^k>>32)*0xC2B2AE3D27D4EB4F>>(64-queueBits)]
-		*q = append(*q, k)
+		*queues.claim(uint(uint64(k^k>>32) * 0xC2B2AE3D27D4EB4F >> (64 - laneBits))) = k
 	}
 }
 
@@ -97,16 +92,14 @@ func (c *counter) drainQueues(dst []cell, sum *counter) []cell {
 	if c.queues == nil {
 		return dst
 	}
-	for i, q := range c.queues {
-		for keys := range slices.Chunk(q, chunkFlows) {
+	for lane := range laneCount {
+		for keys := range c.queues.of(lane) {
 			sum.reserve(len(keys), sparse)
 			sum.put(keys, 1)
 		}
 		dst = sum.drain(dst)
-		if c.queues[i] = q[:0]; cap(q) > max(8*len(q), keptQueue) {
-			c.queues[i] = nil
-		}
 	}
+	c.queues.reset()
 	return dst
 }
 

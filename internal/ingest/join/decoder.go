@@ -30,6 +30,9 @@ type decoder struct {
 	union   uint32 // Has each mark that any of its records may have.
 	// The last chunk refers to wide. Its flows have these ports, and these marks unless that is nil.
 	ports, marks []uint32
+	// marked has the places of those that have any mark, which are few.
+	marked       []uint8
+	markedMemory [chunkFlows]uint8
 	chunk        [chunkFlows]flow
 	requestChunk [chunkFlows]request
 	wide         wideAddresses
@@ -51,7 +54,7 @@ func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq[[]flow] {
 		d.open(b, p)
 		times, ports := d.columns.Times(), d.columns.DstPorts()
 		var marks []uint32
-		if d.marks, d.union = nil, 0; d.columns.Marked() {
+		if d.marks, d.marked, d.union = nil, nil, 0; d.columns.Marked() {
 			marks, d.union = d.columns.Marks(), wire.MarkFailed
 		}
 		if b.Uncounted > 0 {
@@ -75,6 +78,7 @@ func (d *decoder) chunks(b *wire.Batch, p Period) iter.Seq[[]flow] {
 			flows := d.chunk[:min(chunkFlows, len(times)-at)]
 			if d.wide, d.ports = d.wide[:0], ports[at:at+len(flows)]; marks != nil {
 				d.marks = marks[at : at+len(flows)]
+				d.marked = placesOfMarked(&d.markedMemory, d.marks)
 			}
 			if srcs == nil {
 				fillNarrow(flows, times[at:], srcs4[at:], dsts4[at:], codes[at:])
@@ -94,6 +98,16 @@ func unionOf(marks []uint32) (union uint32) {
 		union |= m
 	}
 	return union
+}
+
+//go:noinline
+func placesOfMarked(places *[chunkFlows]uint8, marks []uint32) []uint8 {
+	n := 0
+	for i, m := range marks {
+		places[uint8(n)] = uint8(i)
+		n += int(oneIf(m != 0))
+	}
+	return places[:n]
 }
 
 // counts reports whether the i'th record of the last chunk is in the totals of flows.

@@ -14,164 +14,192 @@ type indexer struct {
 	block Block
 	// ix is the block's index until it is finished, and then nil.
 	ix *index
-	// pairs has the flows between listed IPs, and strays the others, whose unlisted ends
-	// are in spelled, in order.
-	pairs, strays    []pair
+	// pairs has both ends of the flows between listed IPs, and strays those of the others, whose
+	// unlisted ends are in spelled. A lane has the ids that agree from bit laneAt on.
+	pairs            lanes[draft]
+	strays           lanes[strayDraft]
+	laneAt           uint
+	flows            int
 	spelled, records []byte
 	requests         requestIndexer
 }
 
-type pair struct {
-	ids   [2]addressID
+// A draft is a record that has yet to be packed and placed.
+type draft struct {
+	own addressID
+	// other is twice the other end's id, plus the own end.
+	other uint32
 	stamp stamp
 }
 
+type strayDraft struct {
+	draft
+	spelledAt, spelledBytes uint32
+}
+
+// writeBytes is about how much of an index is written at a time, while it is still in the processor's cache.
+const writeBytes = 128 << 10
+
 // start begins a block whose ids are t's.
-//
-// Until finish returns, the index's starts is one longer and is used to sort. First
-// starts[i+2] counts the bytes of bucket i. Then starts[i+1] is where its next record goes,
-// and so ends as the start of bucket i+1.
 func (x *indexer) start(b Block, t *table) {
-	x.block, x.pairs, x.strays, x.spelled = b, slices.Grow(x.pairs[:0], int(b.Flows)), x.strays[:0], x.spelled[:0]
+	x.block, x.flows, x.spelled = b, 0, x.spelled[:0]
+	x.pairs.reset()
+	x.pairs.expect(2 * int(b.Flows))
+	x.strays.reset()
 	x.requests.start()
 	l := newLayout(b, len(t.slots))
 	n := l.bucket(l.ids) + 1
+	x.laneAt = max(l.lowBits+laneBits, width(int(l.ids))) - laneBits
 	x.ix = &index{
-		layout: l, starts: make([]uint32, n+2), sums: make([]uint32, n), present: make([]uint64, n),
+		layout: l, starts: make([]uint32, n+1), sums: make([]uint32, n), present: make([]uint64, n),
 		table: t, listed: t.used, latest: b.Latest,
 	}
 }
 
 // add takes a chunk of flows.
 func (x *indexer) add(flows []flow, wide wideAddresses) {
-	x.pairs = slices.Grow(x.pairs, len(flows)) // The block's count leaves out mirrors.
-	for len(flows) > 0 {
-		n := x.ix.pairUp(x.pairs[len(x.pairs):][:len(flows)], flows)
-		if x.pairs = x.pairs[:len(x.pairs)+n]; n < len(flows) {
-			x.addStray(&flows[n], wide)
-			n++
-		}
-		flows = flows[n:]
+	x.flows += len(flows)
+	x.pairs.open()
+	var strays [chunkFlows]uint8
+	n := x.pairUp(&strays, flows)
+	if n > 0 {
+		x.strays.open()
+	}
+	for _, i := range strays[:n] {
+		x.addStray(&flows[i], wide)
 	}
 }
 
-// pairUp takes flows up to the first that has an unlisted end, and returns how many. It makes
-// no call, and so keeps its state in registers.
-func (ix *index) pairUp(pairs []pair, flows []flow) int {
-	sizes, scale, base, shift := ix.starts[2:], ix.scale(), ix.base, ix.stampShift&63
-	for i := range pairs {
-		f, p := &flows[i], &pairs[i]
+// pairUp takes the flows between listed IPs. It lists the others in strays, and returns how many they
+// are. It makes no call, and so keeps its state in registers.
+//
+//go:noinline
+func (x *indexer) pairUp(strays *[chunkFlows]uint8, flows []flow) (n int) {
+	toLane, base, shift := uint64(1)<<32>>(x.laneAt&63), x.ix.base, x.ix.stampShift
+	for i := range flows {
+		f := &flows[i]
 		if !f.listed() {
-			return i
+			strays[uint8(n)] = uint8(i)
+			n++
+			continue
 		}
-		src, dst := f.ends[source].id(), f.ends[destination].id()
-		p.ids[source], p.ids[destination], p.stamp = src, dst, stampOf(f, base, shift)
-		sizes[uint64(src)*scale>>32] += wordBytes
-		sizes[uint64(dst)*scale>>32] += wordBytes
+		src, dst, s := f.ends[source].id(), f.ends[destination].id(), stampOf(f, base, shift)
+		x.pairs.claim(uint(uint64(src)*toLane>>32)).set(source, src, dst, s)
+		x.pairs.claim(uint(uint64(dst)*toLane>>32)).set(destination, dst, src, s)
 	}
-	return len(pairs)
+	return n
+}
+
+func (d *draft) set(e end, own, other addressID, s stamp) {
+	d.own, d.other, d.stamp = own, 2*uint32(other)+uint32(e), s
 }
 
 func (x *indexer) addStray(f *flow, wide wideAddresses) {
 	ix, before := x.ix, len(x.spelled)
-	idOf := func(w endWord) addressID {
-		if w.hasID() {
-			return w.id()
+	var ids [2]addressID
+	for e, w := range &f.ends {
+		if ids[e] = w.id(); !w.hasID() {
+			x.spelled, ids[e] = appendSpelled(x.spelled, w, wide), ix.hashedID(wide.key(w))
 		}
-		x.spelled = appendSpelled(x.spelled, w, wide)
-		return ix.hashedID(wide.key(w))
 	}
-	src, dst := idOf(f.ends[source]), idOf(f.ends[destination])
-	size := uint32(wordBytes + len(x.spelled) - before)
-	ix.starts[2+ix.bucket(src)] += size
-	ix.starts[2+ix.bucket(dst)] += size
-	x.strays = append(x.strays, pair{})
-	p := &x.strays[len(x.strays)-1]
-	p.ids[source], p.ids[destination], p.stamp = src, dst, stampOf(f, ix.base, ix.stampShift)
+	for e := range end(2) {
+		d := x.strays.claim(uint(ids[e] >> (x.laneAt & 31)))
+		d.set(e, ids[e], ids[1-e], stampOf(f, ix.base, ix.stampShift))
+		d.spelledAt, d.spelledBytes = uint32(before), uint32(len(x.spelled)-before)
+	}
 }
 
 // end follows the block's last flows, which d decoded.
 func (x *indexer) end(d *decoder) {
-	if n := len(x.pairs) + len(x.strays) + len(x.requests.filed) - d.mirrors; int64(n) != x.block.Flows {
+	if n := x.flows + len(x.requests.filed) - d.mirrors; int64(n) != x.block.Flows {
 		panic(fmt.Sprintf("BUG: read %d of a block's %d flows", n, x.block.Flows))
 	}
 	x.ix.book, x.ix.networks = slices.Clone(d.book.traits), maps.Clone(d.networks)
 }
 
-// finish returns the index of a block that has ended, and its records.
-func (x *indexer) finish() (*index, []byte) {
+// finish returns the index of a block that has ended, and the size of its records, which it passes to write in order.
+func (x *indexer) finish(write func(records []byte, at uint32) error) (_ *index, size uint32, _ error) {
 	ix := x.ix
 	x.ix = nil
 	ix.fit(len(ix.book))
-	for i := 1; i < len(ix.starts); i++ {
-		ix.starts[i] += ix.starts[i-1]
-	}
-	size := int(ix.starts[len(ix.starts)-1])
-	if cap(x.records) < size {
-		x.records = platform.MakeTable[byte](size + size/8)
-	}
-	records := x.records[:size]
-	for pairs := range slices.Chunk(x.pairs, chunkFlows) {
-		ix.placePairs(records, pairs)
-	}
-	ix.placeStrays(records, x.strays, x.spelled)
-	ix.starts = ix.starts[:len(ix.starts)-1]
-	for i := range ix.sums {
-		ix.sums[i] = platform.Checksum(0, records[ix.starts[i]:ix.starts[i+1]])
-	}
-	ix.requests, x.records = x.requests.finish(records)
-	return ix, x.records
-}
-
-// placePairs has short loops, so that each keeps its state in registers.
-func (ix *index) placePairs(records []byte, pairs []pair) {
-	var places [2 * chunkFlows]uint32
-	var words [chunkFlows][2]uint64
-	ix.claim(&places, pairs)
-	platform.Prefetch(records, places[:2*len(pairs)])
-	ix.pack(&words, pairs)
-	for i := range pairs {
-		i := int(uint8(i))
-		src, dst := int(places[2*i]), int(places[2*i+1])
-		binary.LittleEndian.PutUint64(records[src:src+wordBytes:src+wordBytes], words[i][source])
-		binary.LittleEndian.PutUint64(records[dst:dst+wordBytes:dst+wordBytes], words[i][destination])
-	}
-}
-
-// claim gives each end of some pairs the next place in its bucket.
-func (ix *index) claim(places *[2 * chunkFlows]uint32, pairs []pair) {
-	next, scale := ix.starts[1:], ix.scale()
-	present := ix.present[:len(next)-1]
-	for i := range pairs {
-		i, ids := int(uint8(i)), pairs[i].ids
-		src, dst := uint64(ids[source])*scale, uint64(ids[destination])*scale
-		present[src>>32] |= 1 << (src >> 26 % 64)
-		present[dst>>32] |= 1 << (dst >> 26 % 64)
-		places[2*i] = next[src>>32]
-		next[src>>32] += wordBytes
-		places[2*i+1] = next[dst>>32]
-		next[dst>>32] += wordBytes
-	}
-}
-
-func (ix *index) placeStrays(records []byte, strays []pair, spelled []byte) {
-	l, next, present := ix.layout, ix.starts[1:], ix.present
-	var words [chunkFlows][2]uint64
-	for i := range strays {
-		if i%chunkFlows == 0 {
-			l.pack(&words, strays[i:min(i+chunkFlows, len(strays))])
+	perLane, records := 1<<(x.laneAt-ix.lowBits), x.records[:0]
+	for lane, first := 0, 0; first < len(ix.sums); lane, first = lane+1, first+perLane {
+		records = x.sortLane(records, ix, lane, first, min(first+perLane, len(ix.sums)))
+		if x.records = records; len(records) >= writeBytes || first+perLane >= len(ix.sums) {
+			if err := write(records, size); err != nil {
+				return nil, 0, err
+			}
+			size, records = size+uint32(len(records)), records[:0]
 		}
-		p := &strays[i]
-		n := l.spelledBytes(p.ids[source]) + l.spelledBytes(p.ids[destination])
-		for e := range end(2) {
-			own := p.ids[e]
-			bucket := l.bucket(own)
-			record := records[next[bucket]:]
-			next[bucket] += wordBytes + n
-			present[bucket] |= l.presentBit(own)
-			binary.LittleEndian.PutUint64(record, words[i%chunkFlows][e])
-			copy(record[wordBytes:], spelled[:n])
+	}
+	if ix.requests, x.records = x.requests.finish(records, size); ix.requests == nil {
+		return ix, size, nil
+	}
+	return ix, size + uint32(len(x.records)), write(x.records, size)
+}
+
+// sortLane appends the records of a lane, which has the buckets [first, end), to those that are yet to be written.
+func (x *indexer) sortLane(records []byte, ix *index, lane, first, end int) []byte {
+	// ix.starts[i+1] first counts the bytes of bucket i, then says where in records its next one goes, and so ends as the start of bucket i+1.
+	next, unwritten := ix.starts[1:], uint32(len(records))
+	for drafts := range x.pairs.of(lane) {
+		ix.measure(drafts)
+	}
+	for strays := range x.strays.of(lane) {
+		for i := range strays {
+			d := &strays[i]
+			next[ix.bucket(d.own)] += wordBytes + d.spelledBytes
+			ix.present[ix.bucket(d.own)] |= ix.presentBit(d.own)
 		}
-		spelled = spelled[n:]
+	}
+	at := unwritten
+	for i := first; i < end; i++ {
+		next[i], at = at, at+next[i]
+	}
+	records = slices.Grow(records, int(at-unwritten))[:at]
+	p := ix.packer()
+	for drafts := range x.pairs.of(lane) {
+		p.place(records, next, drafts)
+	}
+	for strays := range x.strays.of(lane) {
+		for i := range strays {
+			d := &strays[i]
+			record := records[next[ix.bucket(d.own)]:]
+			next[ix.bucket(d.own)] += wordBytes + d.spelledBytes
+			binary.LittleEndian.PutUint64(record, p.word(&d.draft))
+			copy(record[wordBytes:], x.spelled[d.spelledAt:][:d.spelledBytes])
+		}
+	}
+	written, from := ix.starts[first]-unwritten, unwritten
+	for i := first; i < end; i++ {
+		ix.sums[i] = platform.Checksum(0, records[from:next[i]])
+		from, next[i] = next[i], next[i]+written
+	}
+	return records
+}
+
+// measure adds some records to the sizes of their buckets, and to what is present.
+//
+//go:noinline
+func (ix *index) measure(drafts []draft) {
+	sizes, scale := ix.starts[1:], ix.scale()
+	present := ix.present[:len(sizes)]
+	for i := range drafts {
+		scaled := uint64(drafts[i].own) * scale
+		sizes[scaled>>32] += wordBytes
+		present[scaled>>32] |= 1 << (scaled >> 26 % 64)
+	}
+}
+
+// place puts each record at the next place of its bucket.
+//
+//go:noinline
+func (p *packer) place(records []byte, next []uint32, drafts []draft) {
+	for i := range drafts {
+		d := &drafts[i]
+		head := &next[uint64(d.own)*p.scale>>32]
+		at := int(*head)
+		*head += wordBytes
+		binary.LittleEndian.PutUint64(records[at:at+wordBytes:at+wordBytes], p.word(d))
 	}
 }

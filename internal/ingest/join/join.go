@@ -116,17 +116,27 @@ func (j *Joiner) Changes() int { return j.owners.log.len() }
 func (j *Joiner) Store() {
 	if b := j.indexer.block; j.indexer.ix != nil && b.Latest >= j.settled {
 		j.dropIndex(b.ID)
-		ix, records := j.indexer.finish()
-		place, err := j.scratch.write(records)
-		if err == nil { // Without its index a block is only slower to correct.
-			ix.place, j.indexes[b.ID] = place, ix
-		}
+		_ = j.writeIndex(b.ID) // Without its index a block is only slower to correct.
 	}
 	spare := spareFiles
 	if len(j.indexes) == 0 || !j.scratch.hasRoom() {
 		spare = 0
 	}
 	j.scratch.trim(spare)
+}
+
+func (j *Joiner) writeIndex(block uint64) error {
+	place, err := j.scratch.nextPlace()
+	if err != nil {
+		j.indexer.ix = nil
+		return err
+	}
+	ix, size, err := j.indexer.finish(place.write)
+	if err == nil {
+		ix.place, j.indexes[block] = place, ix
+		place.keep(size)
+	}
+	return err
 }
 
 // Close deletes the indexes.

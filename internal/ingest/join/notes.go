@@ -2,7 +2,6 @@ package join
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -34,8 +33,12 @@ func (j *Joiner) note(notes *baseline.Notes, flows []flow, hops []hop.Key) {
 	var places [chunkFlows]uint8
 	var ends [2]baseline.End
 	strays := notes.Strays(&places, hops)
+	var isStray [chunkFlows]bool
+	for _, i := range strays {
+		isStray[i] = true
+	}
 	for i := range notes.Sample(len(flows)) {
-		if _, stray := slices.BinarySearch(strays, uint8(i)); stray || !j.decoder.counts(i) {
+		if isStray[i] || !j.decoder.counts(i) {
 			continue
 		}
 		for e, owner := range [...]hop.Party{hops[i].Caller(), hops[i].Callee()} {
@@ -49,7 +52,11 @@ func (j *Joiner) note(notes *baseline.Notes, flows []flow, hops []hop.Key) {
 			continue
 		}
 		for e, w := range flows[i].ends {
-			ends[e] = baseline.End{Address: *j.addressOf(w, &ends[e].Address), Unlisted: !w.hasID()}
+			// A copy of what has just been stored field by field would wait for those stores.
+			if a := j.addressOf(w, &ends[e].Address); a != &ends[e].Address {
+				ends[e].Address = *a
+			}
+			ends[e].Unlisted = !w.hasID()
 		}
 		notes.AddStray(flows[i].time, hops[i], &ends[source], &ends[destination])
 	}

@@ -254,7 +254,7 @@ func (o *owners) resolveRanges(found *parties, flows []flow, e end, places []uin
 	n = 0
 	for _, i := range places {
 		w := flows[i].ends[e&1]
-		s.places[uint8(n)], s.names[uint8(n)], s.stretches[uint8(n)], places[left] = i, w&nameMask, 0, i
+		s.places[uint8(n)], s.names[uint8(n)], places[left] = i, w&nameMask, i
 		n, left = n+int(oneIf(w.isNarrow())), left+int(oneIf(!w.isNarrow()))
 	}
 	o.ranges.flat.locate(s.stretches[:n], s.names[:n])

@@ -255,4 +255,5 @@ func (t *Tally) AddDeltas(deltas []hop.Delta, sign int64, shelf func(hop.Window)
 // DropBefore forgets the rows of the windows before a time, but for the late ones.
 func (t *Tally) DropBefore(before hop.Time) {
 	maps.DeleteFunc(t.deltas, func(key deltaKey, _ *counters) bool { return !key.late && key.window.Start() < before })
+	clear(t.last[:])
 }

@@ -1,11 +1,6 @@
 package join
 
-import (
-	"cmp"
-	"slices"
-
-	"github.com/leasemap/leasemap/internal/base/hop"
-)
+import "github.com/leasemap/leasemap/internal/base/hop"
 
 // A tally sums flows under keys that all have their ports, which costs a flow nothing more. As it drains, it takes out the ports
 // that rows of hop.Flow lack, and makes the other kinds from those sums.
@@ -14,14 +9,14 @@ import (
 // counted, the time must stay on one side of it.
 func (j *Joiner) CountPortsFrom(from hop.Time) { j.mover.portsFrom = from }
 
-// withPorts returns the hops with their flows' ports, in dst.
+// withPorts puts the hops in dst, with their flows' ports.
 //
 //go:noinline
-func withPorts(dst *[chunkFlows]hop.Key, hops []hop.Key, ports []uint32) []hop.Key {
-	for i, port := range ports[:len(hops)] {
-		dst[uint8(i)] = hops[i].WithPort(uint16(port))
+func withPorts(dst, hops []hop.Key, ports []uint32) {
+	dst, ports = dst[:len(hops)], ports[:len(hops)]
+	for i, k := range hops {
+		dst[i] = k.WithPort(uint16(ports[i]))
 	}
-	return dst[:len(hops)]
 }
 
 // splitKinds are those that splitPorts makes.
@@ -61,8 +56,6 @@ func (t *Tally) splitPorts(late bool) {
 func (t *Tally) split(kind hop.Kind) *[hop.Measures][]cell { return &t.byPort[kind-hop.Failure] }
 
 func (t *Tally) inOrder(cells []cell) []cell {
-	if slices.IsSortedFunc(cells, func(a, b cell) int { return cmp.Compare(a.key, b.key) }) {
-		return cells
-	}
-	return t.sorter.sort(cells)
+	t.sorter.sort(cells)
+	return cells
 }

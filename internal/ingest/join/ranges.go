@@ -2,6 +2,8 @@ package join
 
 import (
 	"math"
+	"math/bits"
+	"slices"
 
 	"github.com/gaissmai/bart"
 
@@ -26,6 +28,25 @@ type flatRanges[T any] struct {
 	// firsts has the name of each stretch's first address, in order. The first is zero.
 	firsts []endWord
 	values []*T
+	// guides, by space, spare a search most of its steps.
+	guides [spaceMask>>spaceAt + 1]guide
+}
+
+// A guide cuts the numbers of one space into even parts, from where its stretches begin, and has the
+// stretch in which each part starts. One more follows, that of the space's last number.
+type guide struct {
+	from      uint32
+	shift     uint8
+	stretches []uint32
+}
+
+// bounds returns the first and the last stretch that a number may be in.
+func (g *guide) bounds(number uint32) (first, last uint32) {
+	var part uint64
+	if number >= g.from {
+		part = min(1+uint64(number-g.from)>>(g.shift&31), uint64(len(g.stretches)-2))
+	}
+	return g.stretches[part], g.stretches[part+1]
 }
 
 func (m *rangeMap[T]) network(n address.Network) *bart.Table[*T] {
@@ -104,6 +125,28 @@ func (m *rangeMap[T]) flatten() {
 		}
 	}
 	closeUntil(nameMask + 1)
+	for space := range f.guides {
+		f.guides[space] = f.guide(endWord(space) << spaceAt)
+	}
+}
+
+func (f *flatRanges[T]) guide(space endWord) (g guide) {
+	stretchOf := func(number uint64) uint32 {
+		after, _ := slices.BinarySearch(f.firsts, space+endWord(min(number, math.MaxUint32))+1)
+		return uint32(after - 1)
+	}
+	first, last := stretchOf(0), stretchOf(math.MaxUint32)
+	g.stretches = []uint32{first}
+	if first < last {
+		g.from = uint32(f.firsts[first+1])
+		extent := uint32(f.firsts[last]) - g.from
+		g.shift = uint8(min(bits.Len32(extent/(last-first)), 31))
+		for part := range uint64(extent>>g.shift) + 1 {
+			g.stretches = append(g.stretches, stretchOf(uint64(g.from)+part<<g.shift))
+		}
+	}
+	g.stretches = append(g.stretches, last)
+	return g
 }
 
 // cut starts a stretch, in place of the last if that would be empty.
@@ -114,13 +157,18 @@ func (f *flatRanges[T]) cut(first endWord, value *T) {
 	f.firsts, f.values = append(f.firsts, first), append(f.values, value)
 }
 
-// locate sets places, which must be zero, to the stretches of as many names. The searches go
-// in step, so that their cache misses overlap.
+// locate sets places to the stretches of as many names. The searches go in step, so that their cache misses overlap.
 func (f *flatRanges[T]) locate(places []uint32, names []endWord) {
-	firsts := f.firsts
-	for n := uint32(len(firsts)); n > 1; n -= n / 2 {
+	firsts, widest := f.firsts, uint32(0)
+	for i, name := range names {
+		first, last := f.guides[name&spaceMask>>spaceAt].bounds(uint32(name))
+		places[i], widest = first, max(widest, last-first)
+	}
+	end := uint32(len(firsts) - 1)
+	for n := widest + 1; n > 1; n -= n / 2 {
 		for i, name := range names {
-			places[i] += n / 2 & -uint32(oneIf(firsts[places[i]+n/2] <= name))
+			at := min(places[i]+n/2, end)
+			places[i] += (at - places[i]) & -uint32(oneIf(firsts[at] <= name))
 		}
 	}
 }

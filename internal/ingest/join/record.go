@@ -18,8 +18,8 @@ const (
 )
 
 // A layout places the fields of a record, which starts with a word. From its lowest bit, that
-// has: the low bits of the id of one end, the record's own; whether that end is the
-// destination; the code of the flow's traits; the other end's id; and the time, in as many
+// has: the low bits of the id of one end, the record's own; the code of the flow's
+// traits; whether the own end is the destination; the other end's id; and the time, in as many
 // bits as are left. The record's bucket gives the rest of its own id.
 //
 // An unlisted end has a hashed id, which others may share, and its address is spelled out
@@ -69,22 +69,29 @@ func stampOf(f *flow, base hop.Time, shift uint) stamp {
 // A product is quicker than a shift by a variable.
 func (l *layout) scale() uint64 { return 1 << 32 >> (l.lowBits & 63) }
 
-// pack makes the words of both ends of some pairs.
-func (l *layout) pack(words *[chunkFlows][2]uint64, pairs []pair) {
-	toEnd, toOther, toTick := uint64(1)<<l.lowBits, uint64(1)<<l.otherAt, uint64(1)<<l.tickAt
-	fromStamp := (codeBits + l.tickShift - l.stampShift) & 63
-	for i := range pairs {
-		s, src, dst := uint64(pairs[i].stamp), uint64(pairs[i].ids[source]), uint64(pairs[i].ids[destination])
-		common := s>>fromStamp*toTick | s%(1<<codeBits)*2*toEnd
-		words[uint8(i)][source], words[uint8(i)][destination] = common|dst*toOther|src&(toEnd-1), common|src*toOther|dst&(toEnd-1)|toEnd
+// A packer makes the words of a layout's records.
+type packer struct {
+	scale, ownMask, toCode, toEnd, toTick uint64
+	fromStamp                             uint
+}
+
+func (l *layout) packer() packer {
+	return packer{
+		scale: l.scale(), ownMask: 1<<l.lowBits - 1, toCode: 1 << l.lowBits, toEnd: 1 << (l.otherAt - 1), toTick: 1 << l.tickAt,
+		fromStamp: codeBits + l.tickShift - l.stampShift,
 	}
+}
+
+func (p *packer) word(d *draft) uint64 {
+	s := uint64(d.stamp)
+	return s>>(p.fromStamp&63)*p.toTick | uint64(d.other)*p.toEnd | s%(1<<codeBits)*p.toCode | uint64(d.own)&p.ownMask
 }
 
 func (l *layout) own(bucket int, word uint64) addressID {
 	return addressID(bucket<<(l.lowBits&31)) | addressID(word)&(1<<(l.lowBits&31)-1)
 }
 
-func (l *layout) ownEnd(word uint64) end { return end(word >> (l.lowBits & 63) & 1) }
+func (l *layout) ownEnd(word uint64) end { return end(word >> ((l.otherAt - 1) & 63) & 1) }
 
 func (l *layout) other(word uint64) addressID {
 	return addressID(word & (1<<(l.tickAt&63) - 1) >> (l.otherAt & 63))
@@ -102,7 +109,7 @@ func (l *layout) setFlow(f *flow, word uint64, src, dst endWord) {
 }
 
 func (l *layout) code(word uint64) uint64 {
-	return word & (1<<(l.otherAt&63) - 1) >> (l.lowBits&63 + 1)
+	return word & (1<<((l.otherAt-1)&63) - 1) >> (l.lowBits & 63)
 }
 
 // hashedID returns the id of an unlisted address.

@@ -124,8 +124,8 @@ func (t *Tally) addReleased(misses []miss, n int64) {
 func (j *Joiner) noteFailures(t *Tally, flows []flow, hops []hop.Key) {
 	var spare address.Address
 	j.failures = j.failures[:0]
-	for i, marks := range j.decoder.marks {
-		if !isFailure(marks) || flows[i].time < j.mover.portsFrom {
+	for _, i := range j.decoder.marked {
+		if !isFailure(j.decoder.marks[i]) || flows[i].time < j.mover.portsFrom {
 			continue
 		}
 		to, callee, port := j.addressOf(flows[i].ends[destination], &spare), hops[i].Callee(), uint16(j.decoder.ports[i])

@@ -92,15 +92,16 @@ func (x *requestIndexer) add(requests []request, wide wideAddresses) {
 	}
 }
 
-// finish returns the index of the requests, which is nil if there are none. It appends their records to the flows'.
-func (x *requestIndexer) finish(records []byte) (*requestIndex, []byte) {
+// finish returns the index of the requests, which is nil if there are none. It puts their records in
+// the memory of records, which is empty. They will be written after so many bytes of the flows'.
+func (x *requestIndexer) finish(records []byte, after uint32) (*requestIndex, []byte) {
 	if len(x.filed) == 0 {
 		return nil, records
 	}
 	slices.Sort(x.middleboxes)
 	all := &requestIndex{middleboxes: slices.Clone(slices.Compact(x.middleboxes))}
-	if size := len(records) + len(all.ends)*len(x.records); cap(records) < size {
-		records = append(platform.MakeTable[byte](size + size/8)[:0], records...)
+	if size := len(all.ends) * len(x.records); cap(records) < size {
+		records = platform.MakeTable[byte](size + size/8)[:0]
 	}
 	for e := range all.ends {
 		const lowBits = 6 // So each id has a bit of present.
@@ -108,7 +109,7 @@ func (x *requestIndexer) finish(records []byte) (*requestIndex, []byte) {
 		ix.layout = layout{ids: addressID(n << lowBits), lowBits: lowBits}
 		ix.starts, ix.sums, ix.present = make([]uint32, n+2), make([]uint32, n), make([]uint64, n)
 		ix.starts[0], ix.starts[1] = uint32(len(records)), uint32(len(records))
-		for i := range x.filed { // Starts is used to sort, as in indexer.start.
+		for i := range x.filed { // Starts is used to sort, much as in indexer.sortLane.
 			id := ix.idOfHash(x.filed[i].hashes[e])
 			ix.starts[2+id>>lowBits] += x.filed[i].size
 			ix.present[id>>lowBits] |= ix.presentBit(id)
@@ -139,6 +140,9 @@ func (x *requestIndexer) finish(records []byte) (*requestIndex, []byte) {
 		ix.starts = ix.starts[:n+1]
 		for i := range ix.sums {
 			ix.sums[i] = platform.Checksum(0, records[ix.starts[i]:ix.starts[i+1]])
+		}
+		for i := range ix.starts {
+			ix.starts[i] += after
 		}
 	}
 	return all, records

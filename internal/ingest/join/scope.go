@@ -80,22 +80,42 @@ func (s *scope) localize(flows []flow) {
 		return
 	}
 	step := narrowSpace(s.network) - narrowSpace(address.Shared)
-	for i := range flows {
-		ends := &flows[i].ends
-		ends[source] += step * inRanges(s.local4, uint32(ends[source]))
-		ends[destination] += step * inRanges(s.local4, uint32(ends[destination]))
+	for i := 0; i < len(flows) && len(s.local4) > fewRanges; i++ {
+		for e, w := range &flows[i].ends {
+			flows[i].ends[e] += step * nearest(s.local4, uint32(w)).has(w)
+		}
+	}
+	for i := 0; i < len(s.local4) && len(s.local4) <= fewRanges; i++ {
+		s.local4[i].move(flows, step)
 	}
 }
 
-// inRanges returns 1 or 0.
-func inRanges(ranges []range4, ip uint32) endWord {
+// fewRanges are tried one by one, which is quicker than a search.
+const fewRanges = 4
+
+// move adds step to the ends that are in r.
+//
+//go:noinline
+func (r range4) move(flows []flow, step endWord) {
+	for i := range flows {
+		ends := &flows[i].ends
+		ends[source] += step * r.has(ends[source])
+		ends[destination] += step * r.has(ends[destination])
+	}
+}
+
+// has returns 1 or 0.
+func (r range4) has(w endWord) endWord { return endWord(oneIf(uint32(w)-r.first <= r.hostMask)) }
+
+// nearest returns the only one of some ranges that may have an IP.
+func nearest(ranges []range4, ip uint32) range4 {
 	at := 0
 	for n := len(ranges); n > 1; n -= n / 2 {
 		if ranges[at+n/2].first <= ip {
 			at += n / 2
 		}
 	}
-	return endWord(oneIf(ip&^ranges[at].hostMask == ranges[at].first))
+	return ranges[at]
 }
 
 // oneIf compiles to no branch.

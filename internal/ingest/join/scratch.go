@@ -50,20 +50,25 @@ func (p place) read(buf []byte, at int) error {
 	return err
 }
 
-func (s *scratch) write(records []byte) (place, error) {
+func (p place) write(records []byte, at uint32) error {
+	_, err := p.file.WriteAt(records, p.offset+int64(at))
+	return err
+}
+
+// keep follows the last write of an index.
+func (p place) keep(size uint32) {
+	p.file.used += int64(size)
+	p.file.indexes++
+}
+
+// nextPlace returns the same place until an index is kept there.
+func (s *scratch) nextPlace() (place, error) {
 	if s.filling == nil || s.filling.used >= scratchFileBytes {
 		if err := s.nextFile(); err != nil {
 			return place{}, err
 		}
 	}
-	f := s.filling
-	p := place{f, f.used}
-	if _, err := f.WriteAt(records, f.used); err != nil {
-		return place{}, err
-	}
-	f.used += int64(len(records))
-	f.indexes++
-	return p, nil
+	return place{s.filling, s.filling.used}, nil
 }
 
 func (s *scratch) nextFile() error {

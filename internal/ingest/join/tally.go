@@ -2,6 +2,7 @@ package join
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -13,10 +14,14 @@ import (
 type Tally struct {
 	deltas map[deltaKey]*counters
 	spare  []*counters
+	// last has the entry of deltas that each of sums last used, or none.
+	last [len(sums)]struct {
+		key      deltaKey
+		counters *counters
+	}
 
 	// The rest is memory that calls reuse.
 	keys        [chunkFlows]hop.Key
-	portKeys    [chunkFlows]hop.Key
 	rest        [chunkFlows]joined
 	requestKeys [len(requestSums)][]hop.Key
 	sum         counter
@@ -81,22 +86,25 @@ func (t *Tally) count(flows []flow, hops []hop.Key, d *decoder, how counting) {
 		if to = len(flows); flows[to-1].time >= w.End() {
 			to = sort.Search(len(flows), func(i int) bool { return flows[i].time >= w.End() })
 		}
-		counted := hops[from:to]
-		if w.Start() >= how.portsFrom {
-			counted = withPorts(&t.portKeys, counted, d.ports[from:])
-		}
+		first, _ := slices.BinarySearchFunc(d.marked, from, comparePlace)
+		end, _ := slices.BinarySearchFunc(d.marked, to, comparePlace)
+		marked, keepsPorts := d.marked[first:end], w.Start() >= how.portsFrom
 		for i := range sums {
-			s, keys := &sums[i], hops[from:to]
+			s := &sums[i]
 			if d.union&s.with != s.with {
 				continue
 			}
-			if s.kind == hop.Flow {
-				keys = counted
+			var keys []hop.Key
+			var ports []uint32
+			if s.kind == hop.Flow && keepsPorts {
+				ports = d.ports
 			}
-			if d.union&(s.with|s.without) != 0 {
-				keys = selectMarked(&t.keys, keys, d.marks[from:to], s)
+			if s.with == 0 {
+				keys = allBut(&t.keys, hops[:to], ports, from, marked, d.marks, s)
+			} else {
+				keys = selectMarked(&t.keys, hops, ports, marked, d.marks, s)
 			}
-			if c := &t.counters(deltaKey{window: w, late: how.late, kind: s.kind})[s.measure]; how.queued {
+			if c := t.counterOf(w, how.late, i); how.queued {
 				c.count(keys)
 			} else {
 				c.add(keys, 1)
@@ -105,11 +113,44 @@ func (t *Tally) count(flows []flow, hops []hop.Key, d *decoder, how counting) {
 	}
 }
 
-func selectMarked(keys *[chunkFlows]hop.Key, hops []hop.Key, marks []uint32, s *sum) []hop.Key {
-	n, own := 0, *s
-	for i, has := range marks { // A branch on a witness's mark would often be mispredicted.
-		keys[uint8(n)] = hops[i]
-		n += int(oneIf(own.takes(has)))
+func comparePlace(place uint8, i int) int { return int(place) - i }
+
+// counterOf returns the counter for the i'th of sums.
+func (t *Tally) counterOf(w hop.Window, late bool, i int) *counter {
+	key, last := deltaKey{window: w, late: late, kind: sums[i].kind}, &t.last[i]
+	if last.counters == nil || last.key != key {
+		last.key, last.counters = key, t.counters(key)
+	}
+	return &last.counters[sums[i].measure]
+}
+
+// allBut returns the hops from a place on, less the marked ones that a sum does not take. They get their ports unless that is nil.
+func allBut(keys *[chunkFlows]hop.Key, hops []hop.Key, ports []uint32, from int, marked []uint8, marks []uint32, s *sum) []hop.Key {
+	if ports == nil {
+		copy(keys[from:], hops[from:])
+	} else {
+		withPorts(keys[from:], hops[from:], ports[from:])
+	}
+	end := len(hops)
+	for _, i := range slices.Backward(marked) {
+		if !s.takes(marks[i]) {
+			end--
+			keys[i] = keys[uint8(end)]
+		}
+	}
+	return keys[from:end]
+}
+
+// selectMarked returns the marked hops that a sum takes. They get their ports unless that is nil.
+func selectMarked(keys *[chunkFlows]hop.Key, hops []hop.Key, ports []uint32, marked []uint8, marks []uint32, s *sum) []hop.Key {
+	n := 0
+	for _, i := range marked { // A branch on a witness's mark would often be mispredicted.
+		k := hops[i]
+		if ports != nil {
+			k = k.WithPort(uint16(ports[i]))
+		}
+		keys[uint8(n)] = k
+		n += int(oneIf(s.takes(marks[i])))
 	}
 	return keys[:n]
 }
@@ -187,6 +228,7 @@ func (t *Tally) Drain(layout hop.Layout) [][]hop.Delta {
 		}
 	}
 	clear(t.deltas)
+	clear(t.last[:])
 	// The largest counter goes to the first window of the next step.
 	slices.SortStableFunc(t.spare, func(a, b *counters) int { return len(a[0].cells) - len(b[0].cells) })
 	return deltas
@@ -222,8 +264,8 @@ func (t *Tally) take(c *counters) {
 
 // partition merges the sorted cells of each measure into rows, and deals those to n shards.
 func (t *Tally) partition(n int, kind hop.Kind) [][]hop.Row {
-	cells, shards := t.cells, make([][]hop.Row, n)
-	room := len(cells[0])/n + len(cells[0])/(8*n)
+	flows, failed, shards := t.cells[0], t.cells[1], make([][]hop.Row, n)
+	room := len(flows)/n + len(flows)/(8*n)
 	if cap(t.rows)-len(t.rows) < n*room {
 		t.rows = make([]hop.Row, 0, len(t.rows)+2*n*room)
 	}
@@ -231,11 +273,12 @@ func (t *Tally) partition(n int, kind hop.Kind) [][]hop.Row {
 		at := len(t.rows)
 		shards[i], t.rows = t.rows[at:at:at+room], t.rows[:at+room]
 	}
-	for {
-		r, more := nextRow(&cells)
+	for len(flows)+len(failed) > 0 {
+		var r hop.Row
+		r.Key = min(firstKey(flows), firstKey(failed))
+		r.Flows, flows = takeKey(flows, r.Key)
+		r.Failed, failed = takeKey(failed, r.Key)
 		switch {
-		case !more:
-			return shards
 		case r.Count == hop.Count{}:
 		case r.Key.Evidence() && kind == hop.Flow:
 			for i := range shards {
@@ -246,19 +289,22 @@ func (t *Tally) partition(n int, kind hop.Kind) [][]hop.Row {
 			shards[i] = append(shards[i], r)
 		}
 	}
+	return shards
 }
 
-// nextRow takes the cells with the least key off the lists, and returns their sum.
-func nextRow(cells *[hop.Measures][]cell) (r hop.Row, found bool) {
-	for _, list := range cells {
-		if len(list) > 0 && (!found || list[0].key < r.Key) {
-			r.Key, found = list[0].key, true
-		}
+var _ [2]struct{} = [hop.Measures]struct{}{} // partition names each.
+
+func firstKey(cells []cell) hop.Key {
+	if len(cells) == 0 {
+		return math.MaxUint64
 	}
-	for m := range cells {
-		for ; len(cells[m]) > 0 && cells[m][0].key == r.Key; cells[m] = cells[m][1:] {
-			*r.Measure(m) += cells[m][0].flows
-		}
+	return cells[0].key
+}
+
+// takeKey returns the sum of the first cells, if they have a key, and the others.
+func takeKey(cells []cell, key hop.Key) (sum int64, rest []cell) {
+	for ; len(cells) > 0 && cells[0].key == key; cells = cells[1:] {
+		sum += cells[0].flows
 	}
-	return r, found
+	return sum, cells
 }
