@@ -37,8 +37,9 @@ func (j *judging) noteFacts(o *open) {
 	}
 	o.Held = paged && o.Recovering && j.w.Finality == Open && (o.Held || last.At == j.w.At) // Good calls that have settled hold nothing.
 	if !o.Held && (last.At == j.w.At || j.Total != j.before) {
-		j.advanceStretch(o)
-		j.measure(o, members)
+		if j.advanceStretch(o); last.At == j.w.At || !j.hasLostSight(o) {
+			j.measure(o, members)
+		}
 	}
 	bad := recentBad(members)
 	o.Sure = o.Sure || j.failsForGood(o) || o.Last >= o.Found+overdue || o.isUnlikeRedeploy(bad)

@@ -1,6 +1,7 @@
 package outage
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -56,6 +57,9 @@ func (j *judging) follow(o *open) {
 			}
 		}
 	}
+	if j.hasLostSight(o) {
+		return
+	}
 	var cells []cell
 	if members, shown := j.members(o.ID), o.lastShown(); slices.ContainsFunc(members, func(p *path) bool { return p.Last == j.w.At && !p.isBystander(o, shown) }) {
 		cells, _ = summed(members, j.w.At)
@@ -99,6 +103,31 @@ func (j *judging) follow(o *open) {
 	case o.Idle >= hour || j.w.of(j.kind).Ended:
 		j.end(o, NotSeenToRecover, cell{At: o.Last + 1, Before: o.After})
 	}
+}
+
+// hasLostSight reports whether a paging outage's bad calls went with a source, and no good ones came in their place. A path has
+// the calls of all its caller's machines, so those that are left were being served all along, and say nothing of the others.
+func (j *judging) hasLostSight(o *open) bool {
+	if !o.Grave || o.Recovering || o.Kind == Unrelayed || !j.w.lacksReporterOf(o.Last) {
+		return false
+	}
+	failing := o.Cells[max(0, len(o.Cells)-shortStretch):]
+	if len(failing) > 2 { // It may have begun, and the source gone, within a window.
+		failing = failing[1 : len(failing)-1]
+	}
+	had, windows := sum(failing), float64(failing[len(failing)-1].At-failing[0].At+1)
+	all, served := float64(had.Calls)/windows, float64(had.Calls-had.Bad)/windows
+	later, usual := summed(j.members(o.ID), o.Cells[len(o.Cells)-1].At+1)
+	if _, failures := onset(later, usual); served == 0 || len(later) == 0 || failures >= strong {
+		return false
+	}
+	var calls int64
+	for _, c := range slices.Backward(later) {
+		if calls += c.Calls - c.Bad; float64(calls)*math.Log(all/served)-float64(j.w.At+1-c.At)*(all-served) >= strong {
+			return false
+		}
+	}
+	return true
 }
 
 // lastShown returns the latest of an outage's cells that shows it by itself, if any does.

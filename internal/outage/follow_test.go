@@ -1,6 +1,7 @@
 package outage_test
 
 import (
+	"math/rand/v2"
 	"testing"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -66,6 +67,32 @@ func TestAQuietBystanderNeverEndsAnOutageWhoseProbeIsMissing(t *testing.T) {
 		}
 		if s.flows(5, scraper, row("web", 20, 0)); s.state.GoesOn() || len(s.ended) != 1 || s.ended[0].Until > repaired {
 			t.Errorf("%s: once the victim is served, %+v has ended", name, s.ended)
+		}
+	}
+}
+
+func TestACallersMachinesThatWereServedAllAlongEndNoOutageWhoseProbeIsMissing(t *testing.T) {
+	for seed := range uint64(20) {
+		random, s := rand.New(rand.NewPCG(seed, 6)), new(scene)
+		rate, share := 20+200*random.Float64(), 0.3+0.4*random.Float64()
+		play := func(n int, calls, share float64, watch outage.Watch) (paged int) {
+			for range n {
+				paged += len(paging(s.repeat(1, outage.Window{Flows: signal(drawn(random, "web", calls, share)), Watch: watch}).ranked("db")))
+			}
+			return paged
+		}
+		play(60, rate, 0.003, outage.Watch{})
+		play(12, rate, share, outage.Watch{})
+		earlier, missing := *s, outage.Watch{Missing: []hop.Window{s.now + 1}}
+		if paged := play(200, rate*(1-share), 0.003, missing); paged != 200 || s.ranked("db")[0].UnwatchedSince != earlier.now+1 {
+			t.Errorf("seed %d: it paged in %d of 200 windows, and has %+v", seed, paged, s.ranked("db"))
+		}
+		if play(60, rate, 0.003, missing); s.state.GoesOn() {
+			t.Errorf("seed %d: all calls are served again, and it goes on", seed)
+		}
+		// A machine of the service took its probe with it, and the failed calls had been tried again elsewhere.
+		if *s = earlier; play(6, rate*(1-share), 0.003, outage.Watch{Missing: []hop.Window{s.now - 11}}) > 1 {
+			t.Errorf("seed %d: a probe that was gone before the failures holds the page", seed)
 		}
 	}
 }

@@ -103,6 +103,8 @@ type Signal struct {
 type Watch struct {
 	// Missing has, for each source that was, the window from which it has been.
 	Missing []hop.Window
+	// Behind has the windows that sources which only trail have reached.
+	Behind []hop.Window
 	// Stopped is the latest window in which some probe may have stopped, or 0.
 	Stopped hop.Window
 	// Blind means that all probes were, and Ended that the last source is on record as ended or retired.
@@ -127,7 +129,13 @@ func (w Watch) missesSince(last hop.Window) bool { return w.hides(last) || w.Sto
 
 // hides reports whether calls that were last seen in a window may have gone on unseen.
 func (w Watch) hides(last hop.Window) bool {
-	return w.Blind || slices.ContainsFunc(w.Missing, func(from hop.Window) bool { return last-missingBefore <= from && from <= last+missingAfter })
+	isNear := func(from hop.Window) bool { return last-missingBefore <= from && from <= last+missingAfter }
+	return w.Blind || slices.ContainsFunc(w.Missing, isNear) || slices.ContainsFunc(w.Behind, isNear)
+}
+
+// lacksReporterOf reports whether a missing source may have reported the calls that were last seen in a window.
+func (w Watch) lacksReporterOf(last hop.Window) bool {
+	return slices.ContainsFunc(w.Missing, func(from hop.Window) bool { return last <= from && from <= last+missingAfter })
 }
 
 // A Finality says what may still change in a window.

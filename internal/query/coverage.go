@@ -201,7 +201,7 @@ func summarize(notices []control.Notice) []api.Warning {
 			alike++
 		}
 		message := first.Message()
-		if alike > 1 {
+		if alike > 1 && first.Code != control.SourcesSilent { // It is about all that were.
 			message += fmt.Sprintf(" (And %d more like this.)", alike-1)
 		}
 		summary = append(summary, api.Warning{Code: api.WarningCode(first.Code), Message: message})

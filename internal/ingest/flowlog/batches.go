@@ -155,7 +155,7 @@ func (s *state) applyBatch(src *source, b *wire.Batch, sum uint32, clock hop.Tim
 	}
 	if before.State == api.SourceRetired && before.RetireAt != 0 && src.RetireAt == 0 {
 		// It was taken to be gone, and was not.
-		s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: before.RetireAt, To: s.openFrom()}))
+		s.noteSilent(max(before.Progress, before.Newest), progress.Span{From: before.RetireAt, To: s.openFrom()})
 	}
 	s.followExpected(src, r)
 	return f

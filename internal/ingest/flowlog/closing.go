@@ -120,10 +120,21 @@ func (s *state) markAbsent(closing progress.Span, c *countCommand) {
 	for _, src := range s.Sources {
 		if s.noteNamesakes(src, closing); !src.Stopped() {
 			s.noteUnchecked(src, closing)
-			s.note(control.NewNotice(control.SourcesSilent, "", passOver(&src.Source, closing, s.Clock, s.patience())))
+			s.noteSilent(max(src.Progress, src.Newest), passOver(&src.Source, closing, s.Clock, s.patience()))
 		}
 	}
 	s.note(outOfReach(c.OutOfReach, closing.To))
+}
+
+// noteSilent marks the windows that close without a source. The judge needs to know how far that had got.
+func (s *state) noteSilent(reached hop.Time, missed progress.Span) {
+	switch {
+	case missed.Empty():
+	case s.Version < version8:
+		s.note(control.NewNotice(control.SourcesSilent, "", missed))
+	default:
+		s.note(control.NewSilence(reached, missed))
+	}
 }
 
 // passOverMissing gives up on the seqs that have been awaited for the silence period.

@@ -37,3 +37,12 @@ func TestASilentProbeIsNotForgotten(t *testing.T) {
 	c.wantState(api.SourceSilent)
 	c.wantNotices("sources_silent 1000-6100")
 }
+
+func TestEachSilenceKeepsItsStart(t *testing.T) {
+	c := newIncident(t, 0)
+	c.send(stating(batch("a", 1), 1000), saved)
+	c.send(stating(batch("b", 1), 1000), saved)
+	c.send(stating(batch("later", 1), 1050), saved)
+	c.live(5000)
+	c.wantNotices("sources_silent 1000-5900, sources_silent 1050-5900")
+}

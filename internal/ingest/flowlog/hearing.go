@@ -8,7 +8,6 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
-	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -136,7 +135,7 @@ func (s *state) noteNamesakes(src *source, closing progress.Span) {
 	behind := func(r *run) bool { return s.trailsNamesake(src, r) }
 	for r := range s.owing(src, s.Settings.Silence+s.Settings.MassSilence, behind) {
 		if from := s.progressOfRun(r); from < closing.To {
-			s.note(control.NewNotice(control.SourcesSilent, "", progress.Span{From: max(from, closing.From), To: closing.To}))
+			s.noteSilent(from, progress.Span{From: max(from, closing.From), To: closing.To})
 		}
 	}
 }

@@ -3,6 +3,7 @@ package flowlog
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,7 +42,10 @@ func TestNoRunsProgressClosesTheWindowsOfItsNamesake(t *testing.T) {
 			send(1-away, c.clock)
 			c.closeAll(50)
 		}
-		if c.Closed < at(1600) || !c.Notices.Cover(control.NewNotice(control.SourcesSilent, "", progress.Span{From: at(1040), To: at(1600)})) {
+		marks := func(n control.Notice) bool {
+			return n.Code == control.SourcesSilent && n.From <= at(1040) && n.To >= at(1600)
+		}
+		if c.Closed < at(1600) || !slices.ContainsFunc(c.Notices, marks) {
 			t.Fatalf("seed %d: once it is gone, windows close before %d with %s", seed, (c.Closed-at(0))/1e9, describe(c.Notices))
 		}
 	}

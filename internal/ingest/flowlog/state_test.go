@@ -101,6 +101,9 @@ func (c *incident) closeTo(seconds, want int) {
 func describe(notices []control.Notice) string {
 	var lines []string
 	for _, n := range notices {
+		if n.Code == control.SourcesSilent && n.Onset() == n.From.Window() {
+			n.Detail = ""
+		}
 		line := fmt.Sprintf("%s %s %d-%d %s", n.Code, n.Source, (n.From-at(0))/1e9, (n.To-at(0))/1e9, n.Detail)
 		lines = append(lines, strings.Join(strings.Fields(line), " "))
 	}

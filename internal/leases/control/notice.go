@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -37,7 +38,7 @@ type Notice struct {
 	// Source is empty if the notice is about several.
 	Source   string
 	From, To hop.Time
-	// Detail is a blind probe's reason, or the other source of a conflict.
+	// Detail is a blind probe's reason, the other source of a conflict, or the window in which some silent sources were last heard.
 	Detail string
 	// Lost is the most flows that one request said were lost. A sum could count a repeat twice.
 	Lost uint64
@@ -48,6 +49,25 @@ func NewNotice(code NoticeCode, source string, s Span) Notice {
 	s = s.Windows()
 	return Notice{Code: code, Source: source, From: s.From, To: s.To}
 }
+
+// NewSilence returns a notice on the windows that closed without a flow source which had reached a time. Sources that fell silent
+// together share one, and no other silence takes it in.
+func NewSilence(reached hop.Time, s Span) Notice {
+	n := NewNotice(SourcesSilent, "", s)
+	n.Detail = strconv.FormatInt(int64(reached.Window()), 10)
+	return n
+}
+
+// Onset returns the window from which a notice's sources have been missing.
+func (n Notice) Onset() hop.Window {
+	if !n.hasOnset() {
+		return n.From.Window()
+	}
+	w, _ := strconv.ParseInt(n.Detail, 10, 64)
+	return hop.Window(w)
+}
+
+func (n Notice) hasOnset() bool { return n.Code == SourcesSilent && n.Detail != "" }
 
 // UnmarshalCBOR also reads the notices of earlier releases, which have fewer fields.
 func (n *Notice) UnmarshalCBOR(data []byte) error {
@@ -133,7 +153,8 @@ func (all Notices) With(n Notice) Notices {
 // Cover reports whether one of the notices says all that n does.
 func (all Notices) Cover(n Notice) bool {
 	return slices.ContainsFunc(all, func(o Notice) bool {
-		return o.From <= n.From && n.To <= o.To && (o.saysTheSame(n) && o.Lost >= n.Lost || o.Code == n.Code && o.Source == "")
+		isAboutAny := o.Code == n.Code && o.Source == "" && !o.hasOnset()
+		return o.From <= n.From && n.To <= o.To && (o.saysTheSame(n) && o.Lost >= n.Lost || isAboutAny)
 	})
 }
 

@@ -24,9 +24,10 @@ type facts struct {
 	names   Names
 	notices []control.Notice
 	watched []control.Span
-	// abandonedSince is the window from which the probes that are now passed over have been silent, or 0. Their notice covers only closed windows.
-	abandonedSince hop.Window
-	ranges         func() map[hop.ServiceID]bool
+	// abandoned has the windows from which the probes that are now passed over have been silent, and stalled those that awaited ones
+	// stand still in. Notices cover only closed windows.
+	abandoned, stalled []hop.Window
+	ranges             func() map[hop.ServiceID]bool
 	// summed has the crowds whose callers the rows give as others.
 	summed map[crowd]bool
 	// namesakes has each name's services of all regions. It and holding are nil until they are needed.
@@ -45,7 +46,7 @@ func (f *facts) holds(s hop.ServiceID, at hop.Time) bool {
 
 func newFacts(view *control.View, table *lease.Table, names lease.Names, from, to hop.Window) *facts {
 	return &facts{
-		view: view, table: table, names: names, watched: view.Watched(from.Start(), to.Start()), abandonedSince: abandonedSince(view),
+		view: view, table: table, names: names, watched: view.Watched(from.Start(), to.Start()), abandoned: abandonedSince(view), stalled: stalledSince(view),
 		notices: slices.DeleteFunc(view.NoticesIn(from.Start(), to.Start()), func(n control.Notice) bool { return !slices.Contains(blinding, n.Code) }),
 		ranges: sync.OnceValue(func() map[hop.ServiceID]bool {
 			holders, _ := table.RangeHolders(from.Start(), to.Start()) // It lacks only those of an archive that can't be read.
@@ -54,13 +55,28 @@ func newFacts(view *control.View, table *lease.Table, names lease.Names, from, t
 	}
 }
 
-func abandonedSince(view *control.View) hop.Window {
+func abandonedSince(view *control.View) (since []hop.Window) {
 	for _, n := range view.Notices {
 		if view.Fleet.Abandoned > 0 && n.Code == control.SourcesSilent && n.To >= view.FinalBefore {
-			return n.From.Window()
+			since = append(since, n.Onset())
 		}
 	}
-	return 0
+	return since
+}
+
+// stalledSince returns how far the sources had got whose progress has stood still for a window.
+func stalledSince(view *control.View) (since []hop.Window) {
+	for _, s := range view.Fleet.Behind {
+		reached := hop.At(s.Progress)
+		if reached <= 0 || s.IdleSeconds < hop.WindowLength.Seconds() {
+			continue
+		}
+		if !s.Stated {
+			reached = reached.Add(view.Settings.WithDefaults().Slack)
+		}
+		since = append(since, reached.Window())
+	}
+	return since
 }
 
 // party returns a service as an input names it.
@@ -112,20 +128,27 @@ func (f *facts) watch(at hop.Window, hasRows bool, finality outage.Finality) (w 
 	touches := func(from, to hop.Time) bool { return from < at.End() && to > at.Start() }
 	for _, n := range f.notices {
 		if touches(n.From, n.To) {
-			w.Missing = append(w.Missing, n.From.Window())
+			w.Missing = append(w.Missing, n.Onset())
 		}
 	}
 	if fleet := &f.view.Fleet; finality != outage.Final && fleet.HoldAll < at.End() && f.isBehind() { // No notice says so until the window closes.
-		w.Missing = append(w.Missing, fleet.HoldAll.Window(), min(fleet.HoldLive.Window(), at))
+		w.Behind = []hop.Window{fleet.HoldAll.Window(), min(fleet.HoldLive.Window(), at)}
 	}
-	if finality != outage.Final && f.abandonedSince != 0 && at >= f.abandonedSince {
-		w.Missing = append(w.Missing, f.abandonedSince)
+	for _, since := range f.abandoned {
+		if finality != outage.Final && at >= since {
+			w.Missing = append(w.Missing, since)
+		}
+	}
+	for _, since := range f.stalled {
+		if finality != outage.Final && at >= since {
+			w.Missing = append(w.Missing, min(at, since+1)) // Its last flows may be past its progress.
+		}
 	}
 	slices.Sort(w.Missing)
 	w.Missing = slices.Compact(w.Missing)
 	w.Blind = !hasRows && !slices.ContainsFunc(f.watched, func(s control.Span) bool { return touches(s.From, s.To) })
 	w.Logs = !f.allHaveEnded(at)
-	w.Ended = w.Blind && len(w.Missing) == 0 && (f.allHaveEnded(at) || f.probesHaveEnded(at))
+	w.Ended = w.Blind && len(w.Missing)+len(w.Behind) == 0 && (f.allHaveEnded(at) || f.probesHaveEnded(at))
 	return w
 }
 
@@ -164,6 +187,9 @@ func (f *facts) nextChange(at hop.Window) hop.Window {
 	}
 	for _, s := range f.watched {
 		note(s.From, s.To)
+	}
+	for _, since := range f.stalled {
+		note(since.Start(), since.Start())
 	}
 	note(f.view.Fleet.HoldAll, f.view.Fleet.Newest+1)
 	return next

@@ -1,8 +1,10 @@
 package observe
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/outage"
@@ -37,5 +39,25 @@ func TestAProbeThatIsPassedOverIsMissingFromOpenWindows(t *testing.T) {
 	f.view.Notices = control.Notices{{Code: control.SourcesSilent, From: first.Start(), To: (first + 40).Start()}}
 	if got := f.input(t, first+40, outage.Open).watch.Missing; len(got) != 1 || got[0] != first {
 		t.Errorf("sources are missing from %v", got)
+	}
+}
+
+func TestEachSilentProbeIsMissingFromItsOwnStart(t *testing.T) {
+	f := newFleet(t, 3, 1)
+	stuck := api.Source{Progress: (first + 250).Start().UTC(), Stated: true, IdleSeconds: 30}
+	f.view.Fleet = control.Report{Abandoned: 2, HoldAll: hop.Forever, Behind: []api.Source{stuck}}
+	for at := first; at < first+240; at++ {
+		for _, since := range []hop.Window{first, first + 200} {
+			if at >= since {
+				f.view.Notices = f.view.Notices.With(control.NewSilence(since.Start(), control.Span{From: at.Start(), To: at.End()}))
+			}
+		}
+	}
+	facts := newFacts(&f.view, f.table, f.table.Names(), first, first+300)
+	if got := facts.watch(first+220, true, outage.Final).Missing; !slices.Equal(got, []hop.Window{first, first + 200}) || len(f.view.Notices) != 2 {
+		t.Errorf("in a final window, sources are missing from %v, by %v", got, f.view.Notices)
+	}
+	if got := facts.watch(first+253, true, outage.Open).Missing; !slices.Equal(got, []hop.Window{first, first + 200, first + 251}) {
+		t.Errorf("in an open window, sources are missing from %v", got)
 	}
 }

@@ -88,7 +88,7 @@ func (w *world) harmed(service, at int) float64 {
 	bad, all := 0.0, float64(w.scrapes[service])
 	for _, d := range w.dependencies {
 		if d.callee == service {
-			bad, all = bad+d.rate*d.harm[at], all+d.rate
+			bad, all = bad+d.rate*d.harm[at], all+d.rate+float64(d.elsewhere)
 		}
 	}
 	return bad / all
@@ -121,7 +121,7 @@ func (w *world) wrongs(moments []moment) map[string]string {
 			}
 			w.advance(now)
 			seen := w.seenBefore(service)
-			isDead := func(d *dependency, at int) bool { return d.harm[at] > 0.99 }
+			isDead := func(d *dependency, at int) bool { return d.harm[at] > 0.99 && d.elsewhere == 0 }
 			if w.all(service, w.shownBefore(service, seen)-deadFor, now, isDead) {
 				check(deadPages, w.wakesSomebody(m, service))
 			}

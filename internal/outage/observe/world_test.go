@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -39,6 +40,8 @@ type dependency struct {
 	// harm is the true share of calls that go wrong in each window, whether or not any are made, and seen what a source would report.
 	harm [storyWindows]float64
 	seen [storyWindows]hop.Count
+	// elsewhere is how many more calls its caller makes in a window, from a machine that no fault hits and whose probe lives.
+	elsewhere int64
 }
 
 // A fault makes a share of the calls to a service fail: those of one caller, or of all if that is 0.
@@ -64,6 +67,8 @@ type world struct {
 	scope                          map[int]bool
 	// The probe of one caller dies at diesAt, and another's lags. All sources are gone from the restore on.
 	dying, diesAt, lagging, restoredAt int
+	// A probe that reports none of these calls dies at otherDiesAt.
+	otherDiesAt int
 	// now is the window that has just begun.
 	now int
 }
@@ -100,6 +105,7 @@ func newWorld(tb testing.TB, seed uint64) *world {
 	}
 	w.drawLosses()
 	w.makeCalls()
+	w.drawOtherMachines()
 	return w
 }
 
@@ -118,6 +124,19 @@ func (w *world) drawLosses() {
 	}
 	if w.chance(0.2) {
 		w.restoredAt = w.between(45, 70)
+	}
+}
+
+// drawOtherMachines comes last, so that the stories of earlier seeds keep their faults.
+func (w *world) drawOtherMachines() {
+	if w.otherDiesAt = never; w.chance(0.3) {
+		w.otherDiesAt = w.between(1, 10)
+	}
+	for _, d := range w.dependencies {
+		isBlocked := slices.ContainsFunc(w.faults, func(f fault) bool { return f.caller == d.caller && f.service == d.callee })
+		if d.caller == w.dying && isBlocked && !d.breaks && !w.logsOnly && w.restoredAt == never { // A restore forgets the probe.
+			d.elsewhere = int64(d.rate)
+		}
 	}
 }
 
@@ -187,8 +206,14 @@ func (w *world) advance(now int) {
 	}
 	v.Fleet = control.Report{Sources: 2, HoldAll: start(now - 1), HoldLive: start(now - 1), Newest: start(w.reported(scraper)) - 1}
 	v.WatchingFrom, v.Notices = start(0), nil
+	if closed := fixed - closesAfter; closed > w.otherDiesAt {
+		v.Notices = v.Notices.With(control.NewSilence(start(w.otherDiesAt), control.Span{From: start(w.otherDiesAt), To: v.FinalBefore}))
+	}
+	if now > w.diesAt {
+		v.Fleet.Behind = []api.Source{{Progress: start(w.diesAt).UTC(), Stated: true, IdleSeconds: float64(10*(now-w.diesAt) + 1)}}
+	}
 	if fixed-closesAfter > w.diesAt {
-		v.Notices = v.Notices.With(control.Notice{Code: control.SourcesSilent, From: start(w.diesAt), To: v.FinalBefore})
+		v.Notices = v.Notices.With(control.NewSilence(start(w.diesAt), control.Span{From: start(w.diesAt), To: v.FinalBefore}))
 	}
 	if now > w.restoredAt {
 		v.Fleet, v.WatchingFrom = control.Report{HoldAll: hop.Forever, HoldLive: hop.Forever}, hop.Forever
@@ -213,7 +238,7 @@ func (w *world) ReadShard(_ int, q shard.Question, done func(shard.Part, error))
 func (w *world) rowsIn(at int) shard.WindowRows {
 	rows := shard.WindowRows{At: first + hop.Window(at)}
 	add := func(caller, callee int, kind hop.Kind, port uint16, n hop.Count) {
-		if n.Flows == 0 || at >= w.reported(caller) {
+		if n.Flows == 0 {
 			return
 		}
 		parked := w.now >= w.parkedAt && at >= w.silentAt && at < w.now-w.leaseDelay && (w.scope[caller] || w.scope[callee])
@@ -221,7 +246,13 @@ func (w *world) rowsIn(at int) shard.WindowRows {
 		rows.Paths = append(rows.Paths, collapse.Path{Callee: w.ids[callee], Entry: hop.NewParty(w.ids[callee], hop.Plain), Kind: kind, Port: port, Parked: parked})
 	}
 	for _, d := range w.dependencies {
-		n := d.seen[min(at, storyWindows-1)]
+		var n hop.Count
+		if at < w.reported(d.caller) {
+			n = d.seen[min(at, storyWindows-1)]
+		}
+		if at < w.reported(scraper) {
+			n.Flows += d.elsewhere
+		}
 		if w.logsOnly {
 			add(d.caller, d.callee, hop.Request, 0, n)
 			continue
@@ -231,7 +262,7 @@ func (w *world) rowsIn(at int) shard.WindowRows {
 			add(d.caller, d.callee, hop.Answered, appPort, hop.Count{Flows: min(1, n.Flows-n.Failed)})
 		}
 	}
-	for callee := firstCallee; callee < len(w.ids); callee++ {
+	for callee := firstCallee; callee < len(w.ids) && at < w.reported(scraper); callee++ {
 		add(scraper, callee, hop.Flow, 0, hop.Count{Flows: w.scrapes[callee]})
 		add(scraper, callee, hop.Answered, metricsPort, hop.Count{Flows: min(1, w.scrapes[callee])})
 	}
@@ -242,7 +273,7 @@ func (w *world) String() string {
 	s := fmt.Sprintf("faults %+v, scrapes %v, portless %v, logs only %v, leases %d behind, silent at %d, %v parked at %d, probe %d dies at %d, %d lags, restored at %d",
 		w.faults, w.scrapes, w.portless, w.logsOnly, w.leaseDelay, w.silentAt, w.scope, w.parkedAt, w.dying, w.diesAt, w.lagging, w.restoredAt)
 	for _, d := range w.dependencies {
-		s += fmt.Sprintf("\n%d calls %d %v times, hard %v, breaks %v, patience %v", d.caller, d.callee, d.rate, d.hard, d.breaks, d.patience)
+		s += fmt.Sprintf("\n%d calls %d %v times and %d elsewhere, hard %v, breaks %v, patience %v", d.caller, d.callee, d.rate, d.elsewhere, d.hard, d.breaks, d.patience)
 	}
 	return s
 }
