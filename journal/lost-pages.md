@@ -77,8 +77,7 @@ Two of 1,401 other stories had no page at all, since every caller stopped within
 
 ## What is left
 
-A victim's weight comes from the outage's own calls. One that backs off before it has paged is weighed by its few tries (backed-off). Its rate from before would mend that, and would page for
-every caller that has moved away and left a failing check behind. Victims that failed together are taken to recover together, even if the probe of one is missing.
+A caller that stops for good within its first window is weighed by its few failures (backed-off). A job that ends with some has the same calls, and so has any caller that is stopped during a mild outage. Victims that failed together are taken to recover together, even if the probe of one is missing.
 
 A restore still excuses a relay that stopped in windows which its backup had not judged (stewards-2). Deleting that guess mends it, and brings [rolls-4](bugs/rolls-4.md) back, so the backup must first say when probes ended.
 Windows are still not final while flows are parked, so no stopped relay is found then. An import is still told from a live outage by its times.

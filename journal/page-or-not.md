@@ -9,7 +9,7 @@ Where there is none, the page is sent.
 
 | Doubt | Was | Is | The price |
 |---|---|---|---|
-| Under half of the flows fail in open windows: an outage, or a redeploy with late leases | It waited for a settled window, for ever if the only lease source was silent | It waits 3 minutes at most, and then pages with its next failure. An end that never settles holds the page for 5, in answers as in the alert | A redeploy that lasts so long may page while its source is that far behind, when `LeasemapLeasesBehind` does too |
+| Under half of the flows fail in open windows: an outage, or a redeploy with late leases | It waited for a settled window, for ever if the only lease source was silent | It waits 3 minutes at most. An end that never settles holds the page for 5, in answers as in the alert | A redeploy that lasts so long may page while its source is that far behind, when `LeasemapLeasesBehind` does too |
 | Spans fail beside good lines: a span stands for one call, or a hundred | One | The greater of the share of all requests and that of the spans, if the two differ beyond chance | A traced bot pages until it is expected. All callers are taken to sample alike |
 | A middlebox turns some callers away: a rate limit, or shedding | A limit, if it served as many callers | A limit, if each of them gets no less than it did, and got less than the served ones do together | A bot pages if a new limit takes calls from it |
 | A steady outage near 5% dips | Mild at two standard deviations | At about three and a half | An outage that falls to just under 5% pages until it ends |
@@ -60,4 +60,4 @@ don't decide it, since a crashed canary and a drained machine also release their
 
 A second reader confirmed the wait as a limit. On the real programs, with no leases for 150 s, a third of one service's calls failed at one address, and other services were redeployed with callers that lingered.
 None paged. When the leases came, the first paged and the others' outages were withdrawn. `TestAPartialOutagePagesThoughItsWindowsNeverSettle` asserts the wait.
-The page after 3 minutes is no part of the limit, since it chooses one history (overdue-redeploy). It came even for a redeploy that had ended after 80 s: its new addresses had no owner, so no good call ended the outage. It now takes a failure that late.
+The page after 3 minutes is no part of the limit, since it chooses one history (overdue-redeploy). It came even for a redeploy that had ended after 80 s: its new addresses had no owner, so no good call ended the outage. For a while it took a failure that late, which [lost a page](bugs/overdue-stopped.md).

@@ -42,7 +42,10 @@ func (j *judging) noteFacts(o *open) {
 		}
 	}
 	bad := recentBad(members)
-	o.Sure = o.Sure || j.failsForGood(o) || o.Last >= o.Found+overdue || o.isUnlikeRedeploy(bad)
+	o.Sure = o.Sure || j.failsForGood(o) || o.isUnlikeRedeploy(bad) || j.failsMostly(o)
+	if j.w.At+j.w.More > o.Found+overdue {
+		o.Sure, o.Fresh = true, false
+	}
 	if !o.Recovering {
 		o.Grave = !o.Fresh && (Count{max(o.Recent, bad), bad}).pagingShare(o.Grave) >= criticalShare
 	}
@@ -97,6 +100,16 @@ func (j *judging) failsForGood(o *open) bool {
 		p := find(j.Paths, r.Path)
 		return r.Bad > 0 && !r.Parked && p != nil && p.Outage == o.ID
 	})
+}
+
+// failsMostly reports whether most of the service's calls in the latest windows of an outage's stretch went wrong, however many more it had before.
+func (j *judging) failsMostly(o *open) bool {
+	if len(o.Stretch) < calmFor || o.Last != j.w.At {
+		return false
+	}
+	latest := o.Stretch[len(o.Stretch)-calmFor:]
+	c := j.Total.minus(latest[0].Before).minus(sum(latest))
+	return 2*c.Bad >= c.Calls
 }
 
 // isUnlikeRedeploy reports whether no redeploy with late leases gives such an outage, with so many bad calls in its stretch.

@@ -8,7 +8,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// Windows that are still open after overdue more wait for a lease source that has stopped, and so hold back no page for calls that still fail.
+// Windows that are still open after overdue more wait for a lease source that has stopped, and so hold back no page.
 const overdue = 18
 
 // An open is an outage that goes on. Its Victims are only those that have left it.

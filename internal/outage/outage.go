@@ -112,8 +112,10 @@ type Victim struct {
 	// Count has its calls in the windows [Since, Until). Until is zero while it has not been seen to recover from an ongoing outage.
 	Since, Until hop.Window
 	Count
-	// Recent has those of the outage's latest stretch. For a relay it includes the calls that it did not attempt.
+	// Recent is its weight in the outage's latest stretch. For a relay it includes the calls that it did not attempt.
 	Recent Count
+	// Tried has the calls that it made, if they are fewer than its weight.
+	Tried Count `cbor:",omitzero"`
 	// LastBad is the latest window in which its calls went wrong, until it or its relay has left the outage. It is 0 if not known.
 	LastBad hop.Window `cbor:",omitempty"`
 	// Ports has, in order, up to maxPorts of those at which it has had bad calls: the latest while it goes on, and no strays' beside others.

@@ -34,8 +34,8 @@ func TestAPartialOutagePagesThoughItsWindowsNeverSettle(t *testing.T) {
 	}
 }
 
-// Each workload's callers fail for a moment as it goes. The new ones' leases have not come, so the service then seems to get no calls.
-func TestARedeployThatHasEndedDoesNotPageThoughItsWindowsNeverSettle(t *testing.T) {
+// Some calls fail, and then there are none. Their caller may have given up, or be calling new workloads whose leases have not come.
+func TestAPartialOutageWhoseCallsHaveStoppedWaitsForItsLeasesNoLonger(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 5))
 		s, length := new(scene).flows(30, row("web", 200, 0)), 4+random.IntN(12)
@@ -46,7 +46,8 @@ func TestARedeployThatHasEndedDoesNotPageThoughItsWindowsNeverSettle(t *testing.
 				w.Flows.Rows = []outage.Row{drawn(random, "web", 200*float64(length-n)/float64(length), 0.15)}
 			}
 			s.state, _ = outage.Step(s.state, &w)
-			if all := s.ranked("db"); len(paging(all)) > 0 || n == 39 && len(all) == 0 {
+			all := s.ranked("db")
+			if pages := len(paging(all)) > 0; n < 18 && pages || n >= 21 && !pages {
 				t.Fatalf("seed %d: after %d open windows, the outages are %+v", seed, n, all)
 			}
 		}

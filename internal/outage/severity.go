@@ -118,6 +118,9 @@ func (j *judging) measure(o *open, members []*path) {
 	latest := j.sinceOnset(o, members)
 	o.MostHit = max(o.MostHit, j.hitShare())
 	for i, p := range members {
+		if wanted := j.wantedBy(p, o, latest.calls); wanted > 2*latest.members[i].Calls {
+			latest.members[i] = Count{wanted, wanted}
+		}
 		own := latest.members[i]
 		switch c, _ := p.now(j.w.At); {
 		case p.Recent.Calls == 0: // It has joined since the last.
@@ -143,6 +146,21 @@ func (j *judging) measure(o *open, members []*path) {
 			p.Recent = latest.members[i]
 		}
 	}
+}
+
+// wantedBy returns how many of some calls a victim that no longer gets through would have made, by its part of those just before it failed.
+// It may have backed off at once. Until the outage is sure, its other calls may only be going to workloads whose leases have not come.
+func (j *judging) wantedBy(p *path, o *open, calls int64) int64 {
+	if n := len(p.Cells); !o.Sure || p.Hurt == nil || n == 0 || p.Cells[n-1].Bad < p.Cells[n-1].Calls || p.Through.silence(nil, j.w) < strong {
+		return 0
+	}
+	first := max(p.Hurt.Since-together, j.Past.From+1, p.Past.From+1)
+	before := func(counts past) int64 {
+		cells := from(counts.cells(), first)
+		return sum(cells).minus(sum(from(cells, p.Hurt.Since))).Calls
+	}
+	own := before(p.Past)
+	return int64(float64(calls) * Count{max(before(j.Past), own), own}.pagingShare(false))
 }
 
 // raise gives each member its weight in a later stretch, if that is greater. The few calls of a lull would leave it to chance, so they are multiplied.

@@ -176,3 +176,39 @@ func TestChecksFromBeforeAnOutageWasFoundDoNotDelayItsPage(t *testing.T) {
 		t.Errorf("it has %+v", all)
 	}
 }
+
+func TestACallerThatBacksOffAtOnceCountsByItsPartOfTheEarlierCalls(t *testing.T) {
+	for name, c := range map[string]struct {
+		before, tries, failed int64
+		pages                 bool
+	}{
+		"half of the calls":          {500, 2, 2, true},
+		"a tenth of them":            {55, 1, 1, true},
+		"too few for a page":         {15, 1, 1, false},
+		"it calls less, and gets in": {500, 2, 1, false},
+	} {
+		web := row("web", 500, 0)
+		s := new(scene).flows(60, row("cart", c.before, 0), web).flows(1, row("cart", 10, 10), web).flows(4, row("cart", c.tries, c.failed), web)
+		for range 300 {
+			if all := s.ranked("db"); len(all) != 1 || len(paging(all)) > 0 != c.pages {
+				t.Errorf("%s: in window %d it has %+v", name, s.now, all)
+				break
+			}
+			s.flows(1, row("cart", c.tries, c.failed), web)
+		}
+		if got := s.ranked("db")[0].Victims[0].Latest(); got.Calls > 30*c.tries {
+			t.Errorf("%s: its latest calls are given as %+v", name, got)
+		}
+		if s.flows(4, row("cart", c.before, 0), web); s.state.GoesOn() {
+			t.Errorf("%s: it goes on once cart is served", name)
+		}
+	}
+}
+
+func TestCallersThatBackOffOneAfterAnotherPageBeforeThatSettles(t *testing.T) {
+	s := new(scene).flows(30, row("cart", 1600, 0), row("web", 1400, 0))
+	s.open(1, outage.Window{Flows: signal(row("cart", 200, 30), row("web", 1400, 0))}).open(1, outage.Window{Flows: signal(row("cart", 2, 2), row("web", 550, 30))})
+	if s.open(4, outage.Window{Flows: signal(row("cart", 2, 2), row("web", 2, 2))}); len(paging(s.ranked("db"))) != 1 {
+		t.Errorf("it has %+v", s.ranked("db"))
+	}
+}

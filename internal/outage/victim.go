@@ -155,6 +155,7 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 	victims := []Victim{{Path: p.Path, Since: all.Since, Until: until, Count: all.Count, Ports: p.ports(), RejectedAt: p.RejectedAt, Upstream: p.Upstream, Released: p.Released != 0 && p.Released >= all.Since}}
 	if until == 0 {
 		victims[0].Recent, victims[0].Calls, victims[0].LastBad = p.Recent, all.Calls+p.Elsewhere, all.LastBad
+		victims[0].Tried = p.tried(o)
 		if len(p.RecentPorts) > 0 {
 			victims[0].Ports = p.RecentPorts
 		}
@@ -178,6 +179,20 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 	}
 	return victims
 }
+
+// tried returns a member's calls of the latest stretch, or else its last ones, if those are fewer than it counts for.
+func (p *path) tried(o *open) Count {
+	if len(p.Cells) == 0 {
+		return Count{}
+	}
+	if c := sum(from(p.Cells, min(o.Stretch[0].At, p.Cells[len(p.Cells)-1].At))); c.Bad < p.Recent.Bad {
+		return c
+	}
+	return Count{}
+}
+
+// Latest returns the calls that a victim has lately made.
+func (v *Victim) Latest() Count { return cmp.Or(v.Tried, v.Recent) }
 
 // report returns an outage as it stands.
 func (l *detector) report(o *open) Outage {

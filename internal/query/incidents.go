@@ -226,7 +226,7 @@ func victimsOf(records []*outage.Ranked, now hop.Time) (joined []victim) {
 		}
 		sum.Bad, sum.requests = sum.Bad+v.Bad, outage.Count{Calls: sum.requests.Calls + v.requests.Calls, Bad: sum.requests.Bad + v.requests.Bad}
 		if v.Recent.Bad > sum.Recent.Bad {
-			sum.Recent = v.Recent
+			sum.Recent, sum.Tried = v.Recent, v.Tried
 		}
 		sum.Until, sum.Behind, sum.Served = laterEnd(sum.Until, v.Until), sum.Behind && v.Behind, sum.Served && v.Served
 		sum.Released, sum.Upstream = sum.Released || v.Released, cmp.Or(sum.Upstream, v.Upstream)

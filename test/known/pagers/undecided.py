@@ -36,13 +36,18 @@ def dropped_port(c):
     return [f"{name} pages" for name in pages(c)]
 
 
-def backed_off(c):
-    """cart makes half of db's calls, and is blocked. After 30 failures it tries once in 5 s."""
+def backed_off(c, tries=0):
+    """cart makes half of db's calls, and is blocked. After 30 failures it stops."""
     f, blocked = Fleet(END - 600), END - 240
     calls(f, "web", "db", every(0.02, f.start, END))
-    calls(f, "cart", "db", [*every(0.02, f.start, blocked + 0.6), *every(5, blocked + 5, END)], lambda t: t >= blocked)
+    calls(f, "cart", "db", [*every(0.02, f.start, blocked + 0.6), *(every(tries, blocked + tries, END) if tries else [])], lambda t: t >= blocked)
     c.replay(f, END)
     return ["db does not page"] * (pages(c) != ["db"])
+
+
+def tries_again(c):
+    """The same, but it tries once in 5 s."""
+    return backed_off(c, 5)
 
 
 def first_of_place(c):
@@ -98,4 +103,4 @@ def port_strays(c):
     return ["no row has shop's failures"] * (not any("shop" in row.get("behind", []) for row in rows))
 
 
-choose([dropped_port, backed_off, first_of_place, even_skew, lull, port_strays])
+choose([dropped_port, backed_off, tries_again, first_of_place, even_skew, lull, port_strays])
