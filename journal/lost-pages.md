@@ -56,6 +56,16 @@ The other way round was not built: if any rise of the victim's would do, a servi
 
 **Cost.** A caller that gave up, and fails minutes later as its cache runs out, pages too. So does a gateway whose own readiness depends on a backend.
 
+## 5. A log vouches only for what it shows
+
+*A failing relay is served only by the present state of the callers that its log shows.*
+
+- Calls of a caller that no log has shown fail as the relay's attempts do. If a port has only such callers, the lines are those of other ports. Paging for any unlogged caller was not built: a cloud balancer's TCP checks would page whenever one copy is down.
+- Errors count until their own outage has ended, and no longer.
+- With no line and no call into the middlebox, the log has kept up, as long as some attempt gets through and no source has gone.
+
+**Cost.** An unlogged caller with under about 3% of a shared port's calls is still spared. If clients are pooled and their log stops with no notice, a copy that is down goes on warning.
+
 ## Measured
 
 `go test ./internal/outage/observe -run SeveralFaults -v -first-world 30000 -worlds 2000` plays random graphs with two or three faults through `observe.Read`. They have breakers, scrapers,
@@ -79,5 +89,4 @@ Two of 1,401 other stories had no page at all, since every caller stopped within
 
 A caller that stops for good within its first window is weighed by its few failures (backed-off). A job that ends with some has the same calls, and so has any caller that is stopped during a mild outage. Victims that failed together are taken to recover together, even if the probe of one is missing.
 
-A restore still excuses a relay that stopped in windows which its backup had not judged (stewards-2). Deleting that guess mends it, and brings [rolls-4](bugs/rolls-4.md) back, so the backup must first say when probes ended.
-Windows are still not final while flows are parked, so no stopped relay is found then. An import is still told from a live outage by its times.
+Windows are still not final while flows are parked, so no stopped relay is found then.

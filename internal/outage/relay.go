@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/base/kubename"
 )
 
 // SilentFor final windows that have calls for a relay, while none of its flows gets through, show that it has stopped.
@@ -18,7 +19,7 @@ type relay struct {
 	// Stopped has the final windows with calls since then, and Silent counts those with no attempt.
 	Stopped []cell
 	Silent  int
-	// Unwatched means that its probe was missing in one of them.
+	// Unwatched means that its probe was missing by the first with no attempt.
 	Unwatched bool
 	// Skipped is the latest window in which it went on after a silence that did not page.
 	Skipped hop.Window
@@ -56,7 +57,8 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 		if c.Calls == 0 {
 			r.Silent, stop = r.Silent+1, silent(stop)
 		}
-		r.Stopped, r.Unwatched = with(r.Stopped[max(0, len(r.Stopped)-maxCells):], stop), r.Unwatched || unwatched
+		r.Unwatched = r.Unwatched || unwatched && p.Carries.Silent == 0 // A source that goes once the silence has begun did not bring it about.
+		r.Stopped = with(r.Stopped[max(0, len(r.Stopped)-maxCells):], stop)
 		p.Carries = &r
 	}
 }
@@ -140,14 +142,50 @@ func (j *judging) noteServed(p *path) {
 	if !p.Relay || j.kind > ClosedPort {
 		return
 	}
+	c, _ := p.now(j.w.At)
 	logged := j.loggedBy(p.Caller)
 	if logged.Calls == 0 {
+		if isLull := c.Bad < c.Calls && (c.Relay == nil || len(c.Relay.Behind) == 0); isLull && p.isServed() && !j.w.hides(p.LoggedAt) {
+			p.LoggedAt = j.w.At // The log has kept up, since there was nothing to write.
+		}
 		return
 	}
-	if p.Logged.Calls > stretchCalls {
+	switch {
+	case j.errorsHaveEnded(p):
+		p.Logged = Count{}
+	case p.Logged.Calls > stretchCalls:
 		p.Logged = p.Logged.halved()
 	}
-	p.Logged, p.LoggedAt = p.Logged.plus(logged), j.w.At
+	unlogged, all := j.unloggedBehind(c)
+	if p.RelayPort != 0 && unlogged > 0 && unlogged == all { // The lines are those of other ports.
+		logged = Count{}
+	}
+	p.Logged, p.LoggedAt = p.Logged.plus(logged).plus(c.scaled(unlogged, c.Calls)), j.w.At
+}
+
+// errorsHaveEnded reports whether the last of the clients that a relay's log showed to be in an outage has left it, since its lines were last added.
+func (j *judging) errorsHaveEnded(relay *path) (ended bool) {
+	for i := range j.logged.Paths {
+		if p := &j.logged.Paths[i]; p.lastVia() == relay.Caller {
+			if p.Outage != 0 {
+				return false
+			}
+			ended = ended || p.Cleared <= p.Past.From && p.Past.From >= relay.LoggedAt
+		}
+	}
+	return ended
+}
+
+// unloggedBehind counts the calls behind a relay's cell, and those of them whose callers no log has shown. Those fail as its attempts do. A machine's may be checks.
+func (j *judging) unloggedBehind(c cell) (unlogged, all int64) {
+	for i := 0; c.Relay != nil && i < len(c.Relay.Behind); i++ {
+		e := &c.Relay.Behind[i]
+		_, isInWindow := slices.BinarySearchFunc(j.w.Errors.Rows, e.Path, func(r Row, p Path) int { return r.Compare(p) })
+		if all += e.Calls; !isInWindow && find(j.logged.Paths, e.Path) == nil && !kubename.IsNode(e.Caller) {
+			unlogged += e.Calls
+		}
+	}
+	return unlogged, all
 }
 
 // isServed reports whether a log shows that a relay's failures hurt no caller: it has kept up with them, and its errors are far fewer.

@@ -131,10 +131,14 @@ func TestAServiceThatMayBeCutOffIsNotSaidToBeOnlyAVictim(t *testing.T) {
 	}
 }
 
-func TestAnImportedOutageNeverPages(t *testing.T) {
+func TestAnImportedOutagePagesOnlyIfALiveSourceMayHaveShownIt(t *testing.T) {
 	n := newShop()
 	n.Records = []outage.Record{recorded("checkout", outage.FailedFlows, 900, 0, "cart")}
 	n.Control.Imports.All, n.Control.Fleet.Newest = []imports.Record{{First: ago(2000), Last: ago(600), Flows: 1}}, ago(600)
+	want(t, showOutages(outagesOf(t, engineOf(n), OutageFilter{})), "[checkout 900-0 100/100 critical victims=1 pages;]")
+	n.Control.Fleet.Sources = 0
+	want(t, showOutages(outagesOf(t, engineOf(n), OutageFilter{})), "[checkout 900-0 100/100 critical victims=1;]")
+	n.Control.Fleet.Sources, n.Control.Imports.All[0].State = 1, api.ImportOpen
 	want(t, showOutages(outagesOf(t, engineOf(n), OutageFilter{})), "[checkout 900-0 100/100 critical victims=1;]")
 	n.Control.Fleet.Newest = ago(1)
 	want(t, showOutages(outagesOf(t, engineOf(n), OutageFilter{})), "[checkout 900-0 100/100 critical victims=1 pages;]")

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/leases/imports"
@@ -192,12 +193,23 @@ func (p *plan) stopsFrom(at hop.ServiceID, port uint16, w hop.Window) (stops []s
 	return stops
 }
 
+// hasLiveSource reports whether some flow source is no import's. Nothing records which source showed an outage, so any may have.
+func (p *plan) hasLiveSource() bool {
+	importing := map[string]bool{}
+	for i := range p.view.Imports.All {
+		if r := &p.view.Imports.All[i]; r.State == api.ImportOpen || r.State == api.ImportHeld {
+			importing[r.Source] = true
+		}
+	}
+	return p.view.Fleet.Sources+p.view.Fleet.Abandoned > len(importing)
+}
+
 // isImported reports whether an outage goes on only because an import ends within it.
 func (p *plan) isImported(o *outage.Record) bool {
 	return o.Until == 0 && slices.ContainsFunc(p.view.Imports.All, func(i imports.Record) bool {
 		seenLater := o.UnwatchedSince == 0 && p.view.Fleet.Newest.Window() > i.Last.Window()+history.Minute
 		return i.Flows > 0 && i.First.Window() <= o.Since && o.Since <= i.Last.Window() && !seenLater
-	})
+	}) && !p.hasLiveSource()
 }
 
 // idOf returns the id of a name in a record. It is false if the name has none in the reading's epoch.

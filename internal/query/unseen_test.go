@@ -197,10 +197,10 @@ func TestAProbeThatStopsOnceAGatewaysSilenceHasShownExcusesNothing(t *testing.T)
 	}
 }
 
-func TestARestoreLeavesItUnknownWhetherASilentGatewaysProbeHadStopped(t *testing.T) {
+func TestARestoreExcusesOnlyARelayThatStoppedWithIt(t *testing.T) {
 	n := newUnrelayed(func(at int) bool { return at > 3000 })
 	n.Parts[0].Rows = slices.DeleteFunc(n.Parts[0].Rows, func(row querytest.Row) bool { return row.Pair.Callee() == n.ID("cart") })
-	for restored, stranded := range map[int]string{1000: "0", 4000: "1"} {
+	for restored, stranded := range map[int]string{1000: "1", 2900: "0", 4000: "1"} {
 		n.Control.Notices = control.Notices{}.With(control.Notice{Code: control.Restored, From: ago(restored + 100), To: ago(restored)})
 		a := edgesOf(t, n, Filter{Callee: "checkout"})
 		want(t, []any{len(a.Unrelayed), codes(a.Warnings)}, "["+stranded+" [not_relayed]]")

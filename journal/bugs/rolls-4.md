@@ -10,4 +10,6 @@
 
 **Cost.** A real outage from before a restore no longer pages, if its middlebox has no flows at all.
 
-**Test.** `TestARestoreLeavesItUnknownWhetherASilentGatewaysProbeHadStopped` in `internal/query`, which fails without the fix.
+**Test.** `TestARestoreLeavesItUnknownWhetherASilentGatewaysProbeHadStopped` in `internal/query`, which failed without the fix.
+
+**Undone** for [stewards-2](stewards-2.md). A backup now has the judge's state, with the excuses of the windows that it had judged.
