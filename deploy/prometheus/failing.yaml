@@ -8,10 +8,12 @@ groups:
       # One series for each service that pages, or for a place such as "(zone b)" in which several fail together.
       # A node whose answer is stale or partial is believed only if all are.
       # The series then also stays as it was, since only a fresh and whole answer shows that an outage is over.
+      # A restart of Prometheus leaves a service's earlier info for 5 minutes, so only the newest is taken.
       - record: leasemap:failing:root
         expr: |
           topk by (job, service) (1, min by (job, service, team, tier, regions, outage, cause) (
-            leasemap_failing_since_timestamp_seconds{root="true"} * on (job, instance, service) group_left (team, tier, regions, outage, cause) leasemap_failing_service_info
+            leasemap_failing_since_timestamp_seconds{root="true"} * on (job, instance, service) group_left (team, tier, regions, outage, cause)
+              topk by (job, instance, service) (1, timestamp(leasemap_failing_service_info)) ^ 0
               and on (job, instance) leasemap_failing_up == on (job) group_left () max by (job) (leasemap_failing_up)))
           or on (job, service) (leasemap:failing:root unless on (job) leasemap_failing_up == 1)
       # This lasts 30 s longer, as nodes learn of an outage at slightly different times.
@@ -44,9 +46,9 @@ groups:
           summary: "Some calls to {{ $labels.service }} have been failing for 5 minutes, too few for a page"
           runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#alerts
       - alert: LeasemapFailingBlind
-        expr: max by (job) (leasemap_failing_up) == 0 or max by (job) (up{job="leasemap-failing"}) == 0
-        for: 10m
-        labels: { severity: warning }
+        expr: max by (job) (leasemap_failing_up) == 0 or max by (job) (up{job="leasemap-failing"}) == 0 or absent(up{job="leasemap-failing"})
+        for: 2m
+        labels: { severity: critical }
         annotations:
           summary: "No node has a fresh and whole answer about what is failing"
           runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#alerts

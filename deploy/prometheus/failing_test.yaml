@@ -74,14 +74,34 @@ tests:
               runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#an-outage-pages
       - { eval_time: 20m, alertname: LeasemapRootFailing, exp_alerts: *held }
       - { eval_time: 22m, alertname: LeasemapRootFailing }
-      - { eval_time: 10m, alertname: LeasemapFailingBlind }
-      - eval_time: 11m
+      - { eval_time: 2m, alertname: LeasemapFailingBlind }
+      - eval_time: 3m
         alertname: LeasemapFailingBlind
-        exp_alerts:
-          - exp_labels: { job: leasemap-failing, severity: warning }
+        exp_alerts: &blind
+          - exp_labels: { job: leasemap-failing, severity: critical }
             exp_annotations:
               summary: "No node has a fresh and whole answer about what is failing"
               runbook_url: https://github.com/leasemap/leasemap/blob/main/docs/runbook.md#alerts
+
+  - name: it is a page if service discovery drops every node
+    interval: 5s
+    input_series:
+      - { series: 'leasemap_failing_up{job="leasemap-failing",instance="a"}', values: 1x5 stale }
+      - { series: 'up{job="leasemap-failing",instance="a"}', values: 1x5 stale }
+    alert_rule_test:
+      - { eval_time: 2m, alertname: LeasemapFailingBlind }
+      - { eval_time: 3m, alertname: LeasemapFailingBlind, exp_alerts: *blind }
+
+  - name: the series that a restart of Prometheus leaves stop no page
+    interval: 5s
+    input_series:
+      - { series: 'leasemap_failing_up{job="leasemap-failing",instance="a"}', values: 1x40 }
+      - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="search",outage="before"}', values: 1x3 }
+      - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="search",outage="after"}', values: _x8 1x30 }
+      - { series: 'leasemap_failing_since_timestamp_seconds{job="leasemap-failing",instance="a",service="db",root="true",severity="critical"}', values: _x12 10x26 }
+      - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="db",outage="one"}', values: _x12 1x26 }
+    alert_rule_test:
+      - { eval_time: 70s, alertname: LeasemapRootFailing, exp_alerts: *held }
 
   - name: an outage pages while a region is lost
     interval: 5s
@@ -127,7 +147,7 @@ tests:
       - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="(zone b)",outage="one",cause="These fail there: db, web."}', values: 1x5 stale }
       - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="(zone b)",outage="two",cause="These fail there: web."}', values: _x6 1x54 }
     promql_expr_test:
-      - { expr: 'count(count_over_time(ALERTS[2m]))', eval_time: 2m, exp_samples: [{ labels: "{}", value: 1 }] }
+      - { expr: 'count(count_over_time(ALERTS{alertname="LeasemapRootFailing"}[2m]))', eval_time: 2m, exp_samples: [{ labels: "{}", value: 1 }] }
     alert_rule_test:
       - eval_time: 1m
         alertname: LeasemapRootFailing

@@ -5,6 +5,8 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/go-json-experiment/json"
+
 	"github.com/leasemap/leasemap/api"
 )
 
@@ -14,8 +16,8 @@ const maxAdminCommandItems = 1000
 var errHeldUp = api.Errorf(api.CodeOverloaded,
 	"this node has just been paused, so the order may be an old one, and was not carried out; send it again")
 
-func decodeAdminCommand[T interface{ Check() *api.Error }](b *body) (change T, refusal *api.Error) {
-	refusal = decode(b.data, &change, maxAdminCommandItems)
+func decodeAdminCommand[T interface{ Check() *api.Error }](b *body, options ...json.Options) (change T, refusal *api.Error) {
+	refusal = decode(b.data, &change, maxAdminCommandItems, options...)
 	return change, cmp.Or(refusal, change.Check())
 }
 
@@ -74,7 +76,7 @@ func (s *server) postSource(_ http.ResponseWriter, r *http.Request, b *body) rep
 }
 
 func (s *server) postExpectedFailure(_ http.ResponseWriter, r *http.Request, b *body) reply {
-	c, refusal := decodeAdminCommand[api.ExpectedFailureChange](b)
+	c, refusal := decodeAdminCommand[api.ExpectedFailureChange](b, json.RejectUnknownMembers(true)) // A misspelt limit would be none.
 	if refusal == nil {
 		refusal = s.vouch(r.Context(), api.TicketRequest{Expected: &c}, &c.Ticket)
 	}

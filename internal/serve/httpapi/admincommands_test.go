@@ -24,6 +24,7 @@ func TestAnExpectedFailureNeedsItsCallsAndAReason(t *testing.T) {
 	f.want(400, "a caller and a callee", "POST /v1/expected", `{"action":"add","callee":"b","why":"old"}`)
 	f.want(400, "action", "POST /v1/expected", `{"caller":"a","callee":"b","why":"old"}`)
 	f.want(400, "port", "POST /v1/expected", `{"action":"add","caller":"a","callee":"b","port":70000,"why":"old"}`)
+	f.want(400, "ports", "POST /v1/expected", `{"action":"add","caller":"a","callee":"b","ports":9090,"why":"old"}`)
 	f.want(200, "ok", "POST /v1/expected", `{"action":"add","caller":"*","callee":"(unattributed)","port":9090,"why":"old"}`)
 	if got := f.node.told(); got != `add calls from "*" to port 9090 of "(unattributed)"` {
 		t.Error(got)
