@@ -87,7 +87,16 @@ func (j *judging) follow(o *open) {
 	if j.split(o) {
 		return
 	}
-	var last cell
+	switch last := j.freeRecovered(o); {
+	case len(j.members(o.ID)) == 0:
+		j.end(o, Recovered, last)
+	case o.Idle >= hour || j.w.of(j.kind).Ended:
+		j.end(o, NotSeenToRecover, cell{At: o.Last + 1, Before: o.After})
+	}
+}
+
+// freeRecovered lets the victims leave whose own calls show that. It returns the first cell after the last one's time in the outage.
+func (j *judging) freeRecovered(o *open) (last cell) {
 	for _, p := range j.members(o.ID) {
 		if first, ok := j.ownRecovery(p); ok {
 			last = cell{At: j.w.At, Before: j.before}
@@ -97,12 +106,7 @@ func (j *judging) follow(o *open) {
 			j.leave(o, p, first, p.Cells[first-1].At+1)
 		}
 	}
-	switch {
-	case len(j.members(o.ID)) == 0:
-		j.end(o, Recovered, last)
-	case o.Idle >= hour || j.w.of(j.kind).Ended:
-		j.end(o, NotSeenToRecover, cell{At: o.Last + 1, Before: o.After})
-	}
+	return last
 }
 
 // hasLostSight reports whether a paging outage's bad calls went with a source, and no good ones came in their place. A path has

@@ -19,7 +19,7 @@ type relay struct {
 	// Stopped has the final windows with calls since then, and Silent counts those with no attempt.
 	Stopped []cell
 	Silent  int
-	// Unwatched means that its probe was missing by the first with no attempt.
+	// Unwatched means that its probe was missing in one of them.
 	Unwatched bool
 	// Skipped is the latest window in which it went on after a silence that did not page.
 	Skipped hop.Window
@@ -57,8 +57,7 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 		if c.Calls == 0 {
 			r.Silent, stop = r.Silent+1, silent(stop)
 		}
-		r.Unwatched = r.Unwatched || unwatched && p.Carries.Silent == 0 // A source that goes once the silence has begun did not bring it about.
-		r.Stopped = with(r.Stopped[max(0, len(r.Stopped)-maxCells):], stop)
+		r.Stopped, r.Unwatched = with(r.Stopped[max(0, len(r.Stopped)-maxCells):], stop), r.Unwatched || unwatched
 		p.Carries = &r
 	}
 }

@@ -3,7 +3,6 @@ package outage_test
 import (
 	"testing"
 
-	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/outage"
 )
 
@@ -63,12 +62,4 @@ func TestOneCallersLoggedRequestsSpareNoOther(t *testing.T) {
 			t.Errorf("%s: it has %+v", name, all)
 		}
 	}
-}
-
-func TestAProbeThatGoesOnceARelayHasStoppedDoesNotExcuseIt(t *testing.T) {
-	relay := balanced(0, 50, 0).Flows.Rows[0]
-	stopped := relay
-	stopped.Count, stopped.Unwatched = outage.Count{}, true
-	s := new(scene).flows(200, relay).flows(2, stopped).repeat(8, outage.Window{Flows: signal(stopped), Watch: outage.Watch{Missing: []hop.Window{203}}})
-	wantPages(t, "a restore", s.ranked("db"), "db")
 }

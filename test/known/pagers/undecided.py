@@ -37,8 +37,8 @@ def dropped_port(c):
 
 
 def backed_off(c, tries=0):
-    """cart makes half of db's calls, and is blocked. After 30 failures it stops."""
-    f, blocked = Fleet(END - 600), END - 240
+    """cart makes half of db's calls, and is blocked halfway through a window. After 30 failures it stops."""
+    f, blocked = Fleet(END - 600), END - 235
     calls(f, "web", "db", every(0.02, f.start, END))
     calls(f, "cart", "db", [*every(0.02, f.start, blocked + 0.6), *(every(tries, blocked + tries, END) if tries else [])], lambda t: t >= blocked)
     c.replay(f, END)
