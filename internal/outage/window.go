@@ -103,8 +103,8 @@ type Signal struct {
 type Watch struct {
 	// Missing has, for each source that was, the window from which it has been.
 	Missing []hop.Window
-	// Behind has the windows that sources which only trail have reached.
-	Behind []hop.Window
+	// Behind has the windows that sources which only trail have reached, and Stalled those of the ones that stand still, as sound ones may for a moment.
+	Behind, Stalled []hop.Window
 	// Stopped is the latest window in which some probe may have stopped, or 0.
 	Stopped hop.Window
 	// Blind means that all probes were, and Ended that the last source is on record as ended or retired.
@@ -135,7 +135,8 @@ func (w Watch) hides(last hop.Window) bool {
 
 // lacksReporterOf reports whether a missing source may have reported the calls that were last seen in a window.
 func (w Watch) lacksReporterOf(last hop.Window) bool {
-	return slices.ContainsFunc(w.Missing, func(from hop.Window) bool { return last <= from && from <= last+missingAfter })
+	wentWithThem := func(from hop.Window) bool { return last <= from && from <= last+missingAfter }
+	return slices.ContainsFunc(w.Missing, wentWithThem) || slices.ContainsFunc(w.Stalled, wentWithThem)
 }
 
 // A Finality says what may still change in a window.

@@ -141,7 +141,7 @@ func (f *facts) watch(at hop.Window, hasRows bool, finality outage.Finality) (w 
 	}
 	for _, since := range f.stalled {
 		if finality != outage.Final && at >= since {
-			w.Missing = append(w.Missing, min(at, since+1)) // Its last flows may be past its progress.
+			w.Stalled = append(w.Stalled, min(at, since+1)) // Its last flows may be past its progress.
 		}
 	}
 	slices.Sort(w.Missing)

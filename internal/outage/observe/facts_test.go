@@ -57,7 +57,7 @@ func TestEachSilentProbeIsMissingFromItsOwnStart(t *testing.T) {
 	if got := facts.watch(first+220, true, outage.Final).Missing; !slices.Equal(got, []hop.Window{first, first + 200}) || len(f.view.Notices) != 2 {
 		t.Errorf("in a final window, sources are missing from %v, by %v", got, f.view.Notices)
 	}
-	if got := facts.watch(first+253, true, outage.Open).Missing; !slices.Equal(got, []hop.Window{first, first + 200, first + 251}) {
-		t.Errorf("in an open window, sources are missing from %v", got)
+	if got := facts.watch(first+253, true, outage.Open); !slices.Equal(got.Missing, []hop.Window{first, first + 200}) || !slices.Equal(got.Stalled, []hop.Window{first + 251}) {
+		t.Errorf("an open window has %+v", got)
 	}
 }
