@@ -192,7 +192,7 @@ func findCauses(outages []Ranked, byService map[string][]int, expected func(stri
 				case own.isCutOffFrom(o):
 					ownFaults[effect] = append(ownFaults[effect], i)
 				case own.refusesByItself(o, refusing):
-				case v.failsDuring(own) && !v.Served && !o.isHarmless(v, expected):
+				case own.follows(o) && v.failsDuring(own) && !v.Served && !o.isHarmless(v, expected):
 					link(i, effect)
 				}
 			}

@@ -41,6 +41,9 @@ type Budget struct {
 	// spare is the memory that was free as it began. All budgets under way share that.
 	spare int64
 	limit int64
+	// scrapes means that it is for the scrape that pages. Overdue has the regions that are no longer waited for.
+	scrapes bool
+	overdue *sync.Map
 
 	mu          sync.Mutex
 	rows, bytes int64
@@ -50,7 +53,7 @@ type Budget struct {
 // Begin starts the budget of a question with a limit on its lists. Left, unless nil, reports whether
 // nobody waits for the answer any more.
 func (e *Engine) Begin(limit int, left func() bool) *Budget {
-	t := &Budget{engine: e, left: left, deadline: e.cfg.Now().Add(MaxTime), spare: math.MaxInt64, limit: int64(limit)}
+	t := &Budget{engine: e, left: left, deadline: e.cfg.Now().Add(MaxTime), spare: math.MaxInt64, limit: int64(limit), overdue: new(sync.Map)}
 	if limit == 0 {
 		t.limit = math.MaxInt64
 	}
@@ -89,7 +92,7 @@ func (t *Budget) forAll() *Budget {
 	if t == nil {
 		return nil
 	}
-	return &Budget{engine: t.engine, deadline: t.engine.cfg.Now().Add(MaxTime), spare: t.spare}
+	return &Budget{engine: t.engine, deadline: t.engine.cfg.Now().Add(MaxTime), spare: t.spare, overdue: t.overdue}
 }
 
 // since returns how far the engine's clock has gone on, or 0 for a nil Budget.

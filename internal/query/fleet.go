@@ -226,7 +226,7 @@ func (p *plan) request() *Request {
 	}
 	req := &Request{
 		Callers: end(q.Caller, q.Callers, f.callers), Callees: end(q.Callee, q.Callees, f.callees),
-		Asked: p.asked, Now: p.now, Selection: p.selection, Resolve: !f.resolved, Judge: p.judged, Ending: p.judged && f.latest && !f.resolved,
+		Asked: p.asked, Now: p.now, Selection: p.selection.at(f.version), Resolve: !f.resolved, Judge: p.judged, Ending: p.judged && f.latest && !f.resolved,
 		Alone: f.only != "" && !f.resolved,
 	}
 	for _, pair := range q.Pairs {
@@ -273,7 +273,7 @@ func (e *Engine) askRegions(p *plan, req *Request, done func([]reply)) {
 		case r.Name == p.view.Regions.Name:
 			e.shareAt(p.fleet.view, req, p.budget, take)
 		default:
-			e.cfg.Fleet.Ask(r.Name, req, func() bool { return p.budget.over() != nil }, take)
+			e.askRegion(p.budget, r.Name, req, take)
 		}
 	}, func() { done(replies) })
 }

@@ -23,20 +23,15 @@ func keyOfRecord(o *outage.Ranked, v *outage.Victim) recordKey {
 	return recordKey{o.Service, o.Region, o.CountedBy, o.Kind, o.Since, o.Found, v.Path}
 }
 
-// readFarIncidents reads all records of the services whose outages may give the answer a row.
+// readFarIncidents reads all records that may be joined to those which may give the answer a row.
 func (e *Engine) readFarIncidents(r *reading, done func(use func())) {
-	var services []string
-	for i := range r.outages {
-		if o := &r.outages[i]; r.mayShow(o) {
-			services = append(services, o.Service)
-		}
-	}
-	if len(services) == 0 || len(r.merged.replies) < 2 || r.question.Kind != shard.Edges {
+	joinable := Selection{}.around(r.outages, r.mayShow)
+	if len(joinable.Services) == 0 || len(r.merged.replies) < 2 || r.question.Kind != shard.Edges {
 		done(func() {})
 		return
 	}
 	p := r.unfiltered().about(shard.Any)
-	p.selection, p.ending = &Selection{Services: union([][]string{services})}, nil
+	p.selection, p.ending = joinable, nil
 	e.read(p, func(all *reading) {
 		done(func() { // If a region is missing, an old id still finds its successor.
 			r.merged.incidentIDs = map[recordKey]string{}

@@ -69,19 +69,17 @@ func (e *Engine) readIncidents(p plan, done func(*reading, []*incident)) {
 	far := farVictims{}
 	rank := func(r *reading) {
 		r.addFarVictims(far)
-		outage.Rank(r.outages, func(service string, v outage.Victim) bool { return r.whyExpected(service, &v) != "" })
+		why := r.expectations()
+		outage.Rank(r.outages, func(service string, v outage.Victim) bool { return why(service, &v) != "" })
 		outage.Share(r.outages)
 		done(r, incidentsOf(r.outages))
 	}
 	e.readJudged(p, func(r *reading) {
 		// A long outage may have been joined by one that ended before the range.
-		wider := *p.selection
-		for i := range r.outages {
-			if o := &r.outages[i]; o.Since-joinWithin < wider.From && o.Since < r.question.To || o.Since+joinWithin >= wider.To {
-				wider.Services = append(wider.Services, o.Service)
-			}
-		}
-		p.selection, wider.Services = &wider, union([][]string{wider.Services})
+		wider := p.selection.around(r.outages, func(o *outage.Ranked) bool {
+			return o.Since-joinWithin < p.selection.From && o.Since < r.question.To || o.Since+joinWithin >= p.selection.To
+		})
+		p.selection = wider
 		whole, behind := r, r
 		e.gather(2, func(i int, finish func()) {
 			switch {
@@ -103,13 +101,31 @@ func (e *Engine) readIncidents(p plan, done func(*reading, []*incident)) {
 
 // whyExpected returns the reason for which a victim's failures are expected, or "".
 func (p *plan) whyExpected(service string, v *outage.Victim) string {
+	return p.whyAmong(func(string) control.ExpectedFailures { return p.view.ExpectedFailures }, service, v)
+}
+
+// expectations returns whyExpected for one goroutine that has many victims. It goes through all declarations only once for each callee.
+func (p *plan) expectations() func(string, *outage.Victim) string {
+	byCallee := map[string]control.ExpectedFailures{}
+	of := func(callee string) control.ExpectedFailures {
+		own, has := byCallee[callee]
+		if !has {
+			own = p.view.ExpectedFailures.Of(callee)
+			byCallee[callee] = own
+		}
+		return own
+	}
+	return func(service string, v *outage.Victim) string { return p.whyAmong(of, service, v) }
+}
+
+func (p *plan) whyAmong(of func(callee string) control.ExpectedFailures, service string, v *outage.Victim) string {
 	at := p.now
 	if v.Until != 0 {
 		at = v.Until.Start() - 1
 	}
-	why, expected := p.view.ExpectedFailures.Why(v.Caller, service, v.Ports, at)
+	why, expected := of(service).Why(v.Caller, service, v.Ports, at)
 	if !expected && v.RejectedAt != "" {
-		why, _ = p.view.ExpectedFailures.Why(v.Caller, v.RejectedAt, v.Ports, at)
+		why, _ = of(v.RejectedAt).Why(v.Caller, v.RejectedAt, v.Ports, at)
 	}
 	return why
 }
@@ -161,7 +177,8 @@ var (
 		outage.Rerouted: api.ExcuseRerouted, outage.TurnedAway: api.ExcuseTurnedAway, outage.LateRelays: api.ExcuseLateRelays}
 )
 
-func (r *reading) describeOutage(in *incident, limit int) api.Outage {
+// outlineOutage is describeOutage without the victims.
+func (r *reading) outlineOutage(in *incident) api.Outage {
 	kind, sum := in.lead()
 	o := api.Outage{
 		ID: in.id(), Service: in.service(), Kind: outageKinds[kind], Since: timeOf(in.since), Until: timeOf(in.until), State: api.OutageFinal,
@@ -192,7 +209,11 @@ func (r *reading) describeOutage(in *incident, limit int) api.Outage {
 	if !watched {
 		o.UnwatchedSince = timeOf(unwatched)
 	}
-	victims := r.rankVictims(in)
+	return o
+}
+
+func (r *reading) describeOutage(in *incident, limit int) api.Outage {
+	o, victims := r.outlineOutage(in), r.rankVictims(in)
 	o.Victims, o.TotalVictims = []api.Victim{}, len(victims)
 	for _, v := range head(victims, limit) {
 		c, _ := v.judged()

@@ -245,3 +245,21 @@ func TestWindowsThatTheJudgeHasLostOrStillOwesAreNoAllClear(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerSaysWhichOfItsCalleesWereSummedOrMetABug(t *testing.T) {
+	n := newShop()
+	n.Backlog = func(v *judge.View) {
+		v.Doubted = []observe.Doubted{
+			{Name: observe.Name{Service: "checkout"}, Doubts: []observe.Doubt{{From: ago(600).Window(), To: ago(590).Window()}}},
+			{Name: observe.Name{Service: "cart"}, Doubts: []observe.Doubt{{From: ago(7200).Window(), To: ago(7190).Window(), Bug: true}}},
+		}
+	}
+	says := func(c api.Coverage) string {
+		return fmt.Sprint(c.Stale, slices.Contains(codes(c.Warnings), api.WarnUnjudged))
+	}
+	about := func(callee string, d time.Duration) string {
+		return says(edgesOf(t, n, Filter{Callee: callee, Range: Range{Since: d}}).Coverage)
+	}
+	want(t, []string{about("checkout", time.Hour), about("checkout", time.Minute), about("cart", time.Hour), about("cart", 3*time.Hour)}, "[false true false false false false false true]")
+	want(t, []string{says(outagesOf(t, engineOf(n), lasting(time.Hour)).Coverage), says(outagesOf(t, engineOf(n), lasting(3*time.Hour)).Coverage)}, "[false true true true]")
+}

@@ -21,12 +21,6 @@ import (
 // Every verdict is drawn from the judge's records. Invariant: an answer that has verdicts is no newer than the judge's
 // view, and is stale if that is behind, so a judge that lags is never an all-clear. Its watermarks are the counts', which never retreat.
 
-// A Selection asks for records in place of rows: those that overlap the windows [From, To), and all of some services.
-type Selection struct {
-	From, To hop.Window
-	Services []string `cbor:",omitempty"`
-}
-
 // readJudged is read, with the outages of the plan's selection or else of its range.
 func (e *Engine) readJudged(p plan, done func(*reading)) {
 	if p.view == nil || p.fleet != nil { // Each region sends its own.
@@ -44,7 +38,7 @@ func (e *Engine) readJudged(p plan, done func(*reading)) {
 			finish()
 		})
 	}, func() {
-		e.read(p, func(r *reading) {
+		e.readLabels(p, func(r *reading) {
 			if r.countsAsOf, r.judgeLag = r.asOf, r.question.Final; view != nil {
 				r.asOf, r.judgeLag = min(r.asOf, view.AsOf), max(0, r.question.Final-max(view.Final, view.Start))
 			}
@@ -143,15 +137,7 @@ func (p *plan) selected() *Selection {
 }
 
 func (r *reading) recordsOf(view *judge.View) (found []outage.Ranked) {
-	s := r.selected()
-	records := view.Select(s.From, s.To, r.mayBearOn(view))
-	if len(s.Services) > 0 {
-		records = slices.DeleteFunc(records, func(o outage.Record) bool { return slices.Contains(s.Services, o.Service) })
-		for _, service := range s.Services {
-			records = append(records, view.Of(service, 0, lastTime.Window())...)
-		}
-	}
-	for _, record := range records {
+	for _, record := range r.selected().pick(view, r.mayBearOn(view)) {
 		found = append(found, r.withFacts(record))
 	}
 	return found

@@ -58,6 +58,16 @@ func (f ExpectedFailures) Why(caller, callee string, ports []uint16, at hop.Time
 	return "", false
 }
 
+// Of returns those that may be about a callee.
+func (f ExpectedFailures) Of(callee string) (own ExpectedFailures) {
+	for _, e := range f {
+		if lease.NewPattern(e.Callee).Matches(callee) {
+			own = append(own, e)
+		}
+	}
+	return own
+}
+
 // List returns those that stand at a time.
 func (f ExpectedFailures) List(at hop.Time) []api.ExpectedFailure {
 	list := []api.ExpectedFailure{}

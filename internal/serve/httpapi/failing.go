@@ -4,7 +4,6 @@ import (
 	"net/http"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/internal/outage"
 	"github.com/leasemap/leasemap/internal/query"
 	"github.com/leasemap/leasemap/internal/serve/metrics"
 )
@@ -31,18 +30,17 @@ func (s *server) askPath(p *params) (*gate, func() reply) {
 	return s.heavy, later(s, p, &f, func(done func(*api.PathAnswer, *api.Error)) { s.engine.Path(f, through, done) })
 }
 
-// scrapeFailing serves the outages that go on. It takes no turn with the questions about them, which are many in an incident.
+// scrapeFailing serves the outages that go on. It takes no turn with any question, as those are many in an incident.
 func (s *server) scrapeFailing(w http.ResponseWriter, r *http.Request) {
 	var a *api.OutagesAnswer
-	if v := s.light.enter(demand{}); v != nil {
+	if v := s.paging.enter(demand{}); v != nil {
 		defer v.leave()
 		s.confirmClock(r.Context())
-		f := query.OutageFilter{Filter: query.Filter{Range: query.Range{Since: outage.HeldFor}}} // One that has ended pages until that has settled.
-		f.Budget = s.engine.Begin(api.DefaultLimit, func() bool { return r.Context().Err() != nil })
-		defer f.Budget.End()
-		if answer, refusal := inTurn(f.Budget, func(done func(*api.OutagesAnswer, *api.Error)) { s.engine.Outages(f, done) }); refusal == nil {
+		budget := s.engine.Begin(api.DefaultLimit, func() bool { return r.Context().Err() != nil })
+		defer budget.End()
+		if answer, refusal := inTurn(budget, func(done func(*api.OutagesAnswer, *api.Error)) { s.engine.Paging(budget, done) }); refusal == nil {
 			a = answer
-			s.engine.Label(a, &f.Filter)
+			s.engine.Label(a, &query.Filter{})
 		}
 	}
 	metrics.ServeFailing(w, r, a)

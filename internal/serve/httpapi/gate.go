@@ -25,10 +25,12 @@ type gates struct {
 	// Light questions are about one service's callers, or about no flows.
 	light *gate
 	// detail has the rest of a service's page, and graph the blast radii. What is failing shares the whole
-	// graph with those, but is one question against hundreds, and the one that pages.
+	// graph with those, but is one question against hundreds.
 	detail, graph, failing *gate
 	// Heavy questions read many services or a long range, and scans read raw flows.
 	heavy, scans *gate
+	// paging has only the scrapes that page.
+	paging *gate
 }
 
 func newGates() gates {
@@ -46,6 +48,7 @@ func newGates() gates {
 		failing: paced(scale(16), 1024, 1, 0, 1.0/8),
 		heavy:   paced(min(cores/4, scale(4)), 32, cores, 0, 1.0/16),
 		scans:   newGate(2, 8, firstWait),
+		paging:  newGate(4, 64, firstWait),
 	}
 	all.light.leastCores = all.light.cores
 	all.heavy.maxRest = 100 * time.Millisecond
