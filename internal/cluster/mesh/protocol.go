@@ -79,7 +79,7 @@ func appendFrameHeader(b []byte, parts [][]byte) []byte {
 // A frameReader reads frames, each into memory that nothing else uses.
 type frameReader struct {
 	r      io.Reader
-	spares spares
+	spares *spares
 	header [frameHeaderBytes]byte
 }
 

@@ -53,7 +53,7 @@ type TCP struct {
 	running   sync.WaitGroup
 	receiver  atomic.Pointer[Receiver]
 	inbound   atomic.Int32
-	spares    spares
+	spares    *spares
 	complaint atomic.Int64 // when the last was logged, in Unix nanoseconds
 
 	mu    sync.Mutex // also guards each link's queue
@@ -72,7 +72,7 @@ func NewTCP(listener net.Listener, config Config) *TCP {
 	if config.Log == nil {
 		config.Log = slog.New(slog.DiscardHandler)
 	}
-	t := &TCP{config: config, spares: make(spares, maxSpares), links: map[route]*link{}, chains: map[string][]*x509.Certificate{}}
+	t := &TCP{config: config, spares: new(spares), links: map[route]*link{}, chains: map[string][]*x509.Certificate{}}
 	t.dialled = map[string]bool{}
 	t.tls.Store(config.TLS)
 	t.ctx, t.cancel = context.WithCancel(context.Background())
