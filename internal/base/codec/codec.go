@@ -5,6 +5,7 @@ package codec
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
 
 	"github.com/fxamacker/cbor/v2"
@@ -24,6 +25,14 @@ var (
 // Append appends the encoding of v to dst.
 func Append(dst []byte, v any) []byte {
 	return append(append(dst, version), must(encoding.Marshal(v))...)
+}
+
+// Write is Append for a large value, which it does not copy.
+func Write(w io.Writer, v any) error {
+	if _, err := w.Write([]byte{version}); err != nil {
+		return err
+	}
+	return encoding.NewEncoder(w).Encode(v)
 }
 
 // Decode fills v from what Append wrote.

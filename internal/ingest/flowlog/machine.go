@@ -228,8 +228,7 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 func (m *Machine) Snapshot() replica.Snapshot {
 	s := m.state.clone()
 	return replica.Snapshot{Keep: s.firstNeeded(), Files: s.Parked.files(), Write: func(w io.Writer) error {
-		_, err := w.Write(codec.Append(nil, s))
-		return err
+		return codec.Write(w, s)
 	}}
 }
 
