@@ -183,6 +183,9 @@ func (o *owners) intern(a *address.Address) (addressID, *tenure) {
 // advance brings the log's head to v. It returns false if it ran out of room, and then
 // everything must be loaded again.
 func (o *owners) advance(v lease.Position) bool {
+	if v == o.log.head { // As for each block of a pass. Even an empty listing looks at every source.
+		return true
+	}
 	taken := 0
 	for c := range o.leases.EachChange(o.log.head, v) {
 		if taken++; taken%ManyChanges == 0 && o.onMany != nil {
