@@ -27,8 +27,8 @@ type index struct {
 	// Records are in buckets, by the high bits of their own ends' ids. Bucket i has the
 	// bytes [starts[i], starts[i+1]), whose checksum is sums[i].
 	starts, sums []uint32
-	// present has a bit for each 64th of each bucket's ids, which is set if one of them has
-	// a record. That spares many reads.
+	// present has a bit for each id, or for a few, which is set if one of them has a record. Most
+	// changes are of addresses that a block lacks, above all where leases come from other regions.
 	present []uint64
 
 	// table is the one that gave the ids, and listed how many IPs it had then. An index
@@ -62,20 +62,31 @@ func (ix *index) idOf(t *table, s suspect) addressID {
 	return ix.hashedID(s.key)
 }
 
-func (l *layout) presentBit(id addressID) uint64 {
-	return 1 << (uint64(id) * l.scale() >> 26 % 64)
+// presentBits bounds a bucket's part of present, at 32 bytes.
+const presentBits = 8
+
+// presentScale times an id has the place of its bit from bit 32 on.
+func (l *layout) presentScale() uint64 { return 1 << 32 >> (max(l.lowBits, presentBits) - presentBits) }
+
+func (l *layout) makePresent() []uint64 {
+	return make([]uint64, uint64(l.ids)*l.presentScale()>>32/64+1)
+}
+
+func setPresent(present []uint64, id addressID, scale uint64) {
+	bit := uint64(id) * scale >> 32
+	present[bit/64] |= 1 << (bit % 64)
 }
 
 // buckets appends, in order, those that may have records of any of ids, or of any id from
 // rest on. Wanted is its memory.
 func (ix *index) buckets(dst []int, ids []addressID, rest addressID, wanted *idSet) []int {
-	first := len(ix.present)
+	first, scale := len(ix.sums), ix.presentScale()
 	if rest != noID {
 		first = ix.bucket(rest)
 	}
 	wanted.reset(first)
 	for _, id := range ids {
-		if b := ix.bucket(id); b < first && ix.present[b]&ix.presentBit(id) != 0 {
+		if b, bit := ix.bucket(id), uint64(id)*scale>>32; b < first && ix.present[bit/64]>>(bit%64)&1 != 0 {
 			wanted.add(addressID(b))
 		}
 	}
@@ -84,8 +95,8 @@ func (ix *index) buckets(dst []int, ids []addressID, rest addressID, wanted *idS
 			dst = append(dst, 64*i+bits.TrailingZeros64(word))
 		}
 	}
-	for b := first; b < len(ix.present); b++ {
-		if ix.present[b] != 0 {
+	for b := first; b < len(ix.sums); b++ {
+		if ix.starts[b] < ix.starts[b+1] {
 			dst = append(dst, b)
 		}
 	}

@@ -51,7 +51,7 @@ func (x *indexer) start(b Block, t *table) {
 	n := l.bucket(l.ids) + 1
 	x.laneAt = max(l.lowBits+laneBits, width(int(l.ids))) - laneBits
 	x.ix = &index{
-		layout: l, starts: make([]uint32, n+1), sums: make([]uint32, n), present: make([]uint64, n),
+		layout: l, starts: make([]uint32, n+1), sums: make([]uint32, n), present: l.makePresent(),
 		table: t, listed: t.used, latest: b.Latest,
 	}
 }
@@ -149,7 +149,7 @@ func (x *indexer) sortLane(records []byte, ix *index, lane, first, end int) []by
 		for i := range strays {
 			d := &strays[i]
 			next[ix.bucket(d.own)] += wordBytes + d.spelledBytes
-			ix.present[ix.bucket(d.own)] |= ix.presentBit(d.own)
+			setPresent(ix.present, d.own, ix.presentScale())
 		}
 	}
 	at := unwritten
@@ -182,12 +182,10 @@ func (x *indexer) sortLane(records []byte, ix *index, lane, first, end int) []by
 //
 //go:noinline
 func (ix *index) measure(drafts []draft) {
-	sizes, scale := ix.starts[1:], ix.scale()
-	present := ix.present[:len(sizes)]
+	sizes, scale, present, presentScale := ix.starts[1:], ix.scale(), ix.present, ix.presentScale()
 	for i := range drafts {
-		scaled := uint64(drafts[i].own) * scale
-		sizes[scaled>>32] += wordBytes
-		present[scaled>>32] |= 1 << (scaled >> 26 % 64)
+		sizes[uint64(drafts[i].own)*scale>>32] += wordBytes
+		setPresent(present, drafts[i].own, presentScale)
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 const (
 	wordBytes = 8
 	// bucketFlows sets the number of a section's buckets, a power of two. Each then has 32 to
-	// 64 flows at each of its ends on average, and costs 8 bytes of memory.
+	// 64 flows at each of its ends on average, and costs 16 to 40 bytes of memory.
 	bucketFlows = 64
 	// tickAlign divides a window's length, so no tick of up to that size spans two windows.
 	tickAlign = 1 << 10
@@ -65,8 +65,7 @@ func stampOf(f *flow, base hop.Time, shift uint) stamp {
 	return stamp(f.time-base)>>(shift&63)<<codeBits | stamp(f.code())
 }
 
-// scale times an id has the bucket from bit 32 on, and below it the place of the id's presentBit.
-// A product is quicker than a shift by a variable.
+// scale times an id has the bucket from bit 32 on. A product is quicker than a shift by a variable.
 func (l *layout) scale() uint64 { return 1 << 32 >> (l.lowBits & 63) }
 
 // A packer makes the words of a layout's records.

@@ -104,15 +104,15 @@ func (x *requestIndexer) finish(records []byte, after uint32) (*requestIndex, []
 		records = platform.MakeTable[byte](size + size/8)[:0]
 	}
 	for e := range all.ends {
-		const lowBits = 6 // So each id has a bit of present.
+		const lowBits = 6
 		ix, n := &all.ends[e], len(x.filed)/bucketRequests+1
 		ix.layout = layout{ids: addressID(n << lowBits), lowBits: lowBits}
-		ix.starts, ix.sums, ix.present = make([]uint32, n+2), make([]uint32, n), make([]uint64, n)
+		ix.starts, ix.sums, ix.present = make([]uint32, n+2), make([]uint32, n), ix.makePresent()
 		ix.starts[0], ix.starts[1] = uint32(len(records)), uint32(len(records))
 		for i := range x.filed { // Starts is used to sort, much as in indexer.sortLane.
 			id := ix.idOfHash(x.filed[i].hashes[e])
 			ix.starts[2+id>>lowBits] += x.filed[i].size
-			ix.present[id>>lowBits] |= ix.presentBit(id)
+			setPresent(ix.present, id, ix.presentScale())
 		}
 		for i := 2; i < len(ix.starts); i++ {
 			ix.starts[i] += ix.starts[i-1]
