@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
 // homes is a perfect hash of some keys, by displacement. A key falls on a place and in a
@@ -28,6 +30,18 @@ func (h homes) group(key slot) int {
 // home returns the first slot that a key may have.
 func (h homes) home(key slot) addressID {
 	return addressID(h.place(key)) + addressID(h.offsets[h.group(key)])
+}
+
+// homeAll is home for some keys.
+func (h *homes) homeAll(ids []addressID, keys []slot) {
+	own := *h
+	for i, key := range keys[:len(ids)] {
+		ids[i] = addressID(own.group(key))
+	}
+	platform.Prefetch(own.offsets, ids)
+	for i, key := range keys[:len(ids)] {
+		ids[i] = addressID(own.place(key)) + addressID(own.offsets[ids[i]])
+	}
 }
 
 // newHomes places the largest groups first, while there is most room. Keys of one group that fall on

@@ -41,6 +41,8 @@ func (s slot) hash() uint64 { return uint64(s) * 0x278DDE6E5F }
 type table struct {
 	slots []slot
 	homes
+	// displaced has a bit for each slot, which is set if it is the home of an IP that is further on.
+	displaced []uint64
 	// detours counts the lookups that went past a home, and then found their IP.
 	detours int
 	// ordinals has, by id, how many IPs of the same width the table had before each. Wide has the
@@ -60,7 +62,8 @@ func (c *census) of(key slot) *uint32 { return &c[oneIf(key.isWide())] }
 // newTable returns an empty table that some keys, and spare others, fill by three fifths. It takes a third as many again.
 func newTable(keys []slot, spare int) *table {
 	homes := newHomes(keys, 5*(len(keys)+spare)/3)
-	return &table{slots: platform.MakeTable[slot](homes.size()), ordinals: platform.MakeTable[uint32](homes.size()), homes: homes}
+	size := homes.size()
+	return &table{slots: platform.MakeTable[slot](size), ordinals: platform.MakeTable[uint32](size), displaced: make([]uint64, size/64+1), homes: homes}
 }
 
 // address returns a listed IP. A narrow one is put in spare.
@@ -105,6 +108,9 @@ func (t *table) internKey(key slot, a *address.Address) addressID {
 	id, found := t.find(key, a)
 	if !found {
 		t.slots[id], t.ordinals[id] = key|slow, *t.used.of(key)
+		if home := t.home(key); id != home {
+			t.displaced[home/64] |= 1 << (home % 64)
+		}
 		if *t.used.of(key)++; key.isWide() {
 			t.wide = append(t.wide, *a)
 		}
@@ -129,7 +135,7 @@ type probe struct {
 // Each step is a loop of its own, so the processor overlaps the cache misses of many flows.
 func (t *table) identify(p *probe, found *parties, flows []flow, e end, wide wideAddresses) []uint8 {
 	e &= 1
-	p.aim(flows, e, wide, t.homes)
+	p.aim(flows, e, wide, &t.homes)
 	platform.Prefetch(t.slots, p.ids[:len(flows)])
 	if len(wide) > 0 {
 		t.confirm(p, flows, e, wide)
@@ -138,9 +144,13 @@ func (t *table) identify(p *probe, found *parties, flows []flow, e end, wide wid
 	for _, i := range rest {
 		w := &flows[i].ends[e]
 		found[i] = hop.Party(slow)
-		if id, listed := t.find(wide.key(*w), wide.at(*w)); listed {
-			*w, found[i] = w.withID(id), t.slots[id].party()
-			t.detours += int(oneIf(id != p.ids[i]))
+		if home := p.ids[i]; t.slots[home].key() == p.keys[i] {
+			*w = w.withID(home)
+		} else if t.displaced[home/64]>>(home%64)&1 != 0 {
+			if id, listed := t.find(wide.key(*w), wide.at(*w)); listed {
+				*w, found[i] = w.withID(id), t.slots[id].party()
+				t.detours++
+			}
 		}
 		rest[n] = i
 		n += int(oneIf(slot(found[i]) == slow))
@@ -149,17 +159,27 @@ func (t *table) identify(p *probe, found *parties, flows []flow, e end, wide wid
 }
 
 // aim works out each key, and sets its id to its home.
-func (p *probe) aim(flows []flow, e end, wide wideAddresses, h homes) {
-	if len(wide) == 0 { // Without a call, the loop keeps all in registers.
-		for i := range flows {
-			key := slot(flows[i].ends[e&1]) << keyAt
-			p.keys[uint8(i)], p.ids[uint8(i)] = key, h.home(key)
-		}
-		return
-	}
+func (p *probe) aim(flows []flow, e end, wide wideAddresses, h *homes) {
+	keys := p.keys[:len(flows)]
 	for i := range flows {
-		key := wide.key(flows[i].ends[e&1])
-		p.keys[uint8(i)], p.ids[uint8(i)] = key, h.home(key)
+		keys[i] = slot(flows[i].ends[e&1]) << keyAt
+	}
+	if len(wide) > 0 {
+		hashWide(keys, wide)
+	}
+	h.homeAll(p.ids[:len(keys)], keys)
+}
+
+// hashWide turns the places of wide addresses into their keys. An address's family can't be predicted, so they are listed first.
+func hashWide(keys []slot, wide wideAddresses) {
+	var places [chunkFlows]uint8
+	n := 0
+	for i, key := range keys {
+		places[uint8(n)] = uint8(i)
+		n += int(oneIf(key.isWide()))
+	}
+	for _, i := range places[:n] {
+		keys[i] = wideKey(&wide[uint32(keys[i]>>keyAt)])
 	}
 }
 
@@ -171,14 +191,20 @@ func keepLoads(uint64) {}
 // confirm spoils the keys of the wide ends whose homes have only an equal hash.
 func (t *table) confirm(p *probe, flows []flow, e end, wide wideAddresses) {
 	var places [chunkFlows]uint8
+	var ids [chunkFlows]addressID
 	var ordinals [chunkFlows]uint32
 	n := 0
 	for i := range flows {
 		id := p.ids[uint8(i)]
-		places[uint8(n)], ordinals[uint8(n)] = uint8(i), t.ordinals[id]
+		places[uint8(n)], ids[uint8(n)] = uint8(i), id
 		n += int(oneIf(flows[i].ends[e].isWide()) & oneIf(t.slots[id].key() == p.keys[uint8(i)]))
 	}
+	platform.Prefetch(t.ordinals, ids[:n])
+	for k, id := range ids[:n] {
+		ordinals[k] = t.ordinals[id]
+	}
 	platform.Prefetch(t.wide, ordinals[:n])
+	platform.Prefetch(t.wide[min(1, len(t.wide)):], ordinals[:n]) // An address may end in the next line.
 	for k, i := range places[:n] {
 		if t.wide[ordinals[uint8(k)]] != wide[uint32(flows[i].ends[e])] {
 			p.keys[i] = 0

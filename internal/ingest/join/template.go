@@ -128,6 +128,7 @@ func (t *Template) copyTo(o *owners, oldest, head lease.Position) bool {
 	}
 	table := *from.table
 	table.slots, table.ordinals, table.wide = cloneTable(table.slots), cloneTable(table.ordinals), slices.Clone(table.wide)
+	table.displaced = slices.Clone(table.displaced)
 	o.table, o.tenures, o.log, o.past, o.former = &table, cloneTable(from.tenures), from.log.clone(), nil, nil
 	for i := range o.tenures {
 		o.tenures[i].unshare()
