@@ -109,9 +109,11 @@ func (s *store) changedAt() (at Position) {
 }
 
 // freeze copies every partition. The caller is the writer, or holds the lock.
-func (p *partitions) freeze() frozen {
-	all := make(frozen, len(p.list))
-	for i, s := range p.list {
+func (p *partitions) freeze() frozen { return p.freezeFrom(0) }
+
+func (p *partitions) freezeFrom(first int) frozen {
+	all := make(frozen, len(p.list)-first)
+	for i, s := range p.list[first:] {
 		all[i] = *s
 	}
 	return all

@@ -56,7 +56,7 @@ func (x *rangeIndex) of(partitions frozen) rangeLeases {
 func (t *Table) visitRangeLeases(from hop.Time, visit func(rangeLeases)) error {
 	for t.HasRanges() {
 		t.mu.RLock()
-		ranges, segments := t.store.freeze()[t.store.indexOf(address.Address{HostBits: 1}):], t.segments
+		ranges, segments := t.store.freezeFrom(t.store.indexOf(address.Address{HostBits: 1})), t.segments
 		t.mu.RUnlock()
 		visit(t.rangeIndex.of(ranges))
 		var failure error
