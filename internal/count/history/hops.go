@@ -39,7 +39,7 @@ func (s *Store) VisitHops(c *Catalog, caller hop.ServiceID, keys collapse.KeyRan
 		rows := r.hops[:0]
 		var path collapse.Path
 		known := -1 // The target whose path that is.
-		err := r.visitRows(caller, collapse.Group{}, func() []collapse.KeyRange { return r.entered(keys) },
+		err := r.visitRows(caller != collapse.Any, caller, collapse.Group{}, func() []collapse.KeyRange { return r.entered(keys) },
 			func(target uint32, caller hop.Party, e *entry, excess []byte) {
 				if known != int(target) {
 					known, path = int(target), r.path(target, &r.way)
