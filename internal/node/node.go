@@ -94,6 +94,7 @@ type Node struct {
 	unlabelledUntil atomic.Int64
 	// reading keeps the shards' short reads to half of the cores.
 	reading *platform.Semaphore
+	serving *shard.Turns
 	routes  *shard.RouteCache
 
 	// machines has the local replicas' machines, by replica.GroupID.
@@ -119,6 +120,7 @@ func Start(env platform.Env, net mesh.Network, cfg Config) (*Node, error) {
 	disk := newWatchedDisk(env.FS(), env.NewExecutor("trial"))
 	env = watchedEnv{env, disk}
 	n := &Node{cfg: cfg, env: env, disk: disk, timers: env.NewExecutor("retry"), surveys: env.NewExecutor("survey"), reading: platform.NewSemaphore(max(2, env.Cores()/2))}
+	n.serving = shard.NewTurns(env.Cores())
 	n.rooms.byLog, n.routes, n.templating = map[int]heardRoom{}, shard.NewRouteCache(), env.NewExecutor("template")
 	n.confirmed, n.outages = env.NewExecutor("confirmed"), judge.New(env, judging{n})
 	n.probes.executor, n.labels.executor = env.NewExecutor("probes"), env.NewExecutor("labels")
@@ -233,7 +235,7 @@ func (n *Node) newLog(g *backup.Donor) replica.Machine {
 func (n *Node) newShard(g *backup.Donor) replica.Machine {
 	return shard.New(g, shard.Config{
 		Env: n.env, Shard: int(g.ID().N), Shards: g.Host().Roster().Founding(shardKind),
-		View: n.View, Leases: n.Leases, Building: &n.building, Reading: n.reading, Routes: n.routes,
+		View: n.View, Leases: n.Leases, Building: &n.building, Reading: n.reading, Serving: n.serving, Routes: n.routes,
 		Untargeted: n.reportUntargeted,
 	})
 }

@@ -78,7 +78,7 @@ func (n *Node) callShard(g replica.GroupID, to replica.Target, q shard.Question,
 }
 
 func (n *Node) callReplica(g replica.GroupID, to replica.Target, method uint8, q shard.Question, done func(shard.Part, error)) {
-	n.Host().Call(g, to, method, q.Append(nil, n.Version()), readTimeout, func(reply []byte, err error) {
+	n.Host().Call(g, to, method, q.Append(nil, n.Version()), q.Timeout(), func(reply []byte, err error) {
 		if err != nil {
 			done(shard.Part{}, err)
 		} else {

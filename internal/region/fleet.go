@@ -217,7 +217,7 @@ func (f *Fleet) Ask(region string, request *query.Request, left func() bool, don
 		return
 	}
 	turn := p.turns.Add(1)
-	if request.AllStops { // All who ask in a window ask one node, which then reads them once for several.
+	if request.GraphKey() != "" { // All who ask in a window ask one node, which then reads them once for several.
 		turn = uint32(request.Now.Window())
 	}
 	go func() {

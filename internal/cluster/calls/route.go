@@ -17,7 +17,9 @@ const (
 	searchMax   = 400 * time.Millisecond
 	searchPause = 25 * time.Millisecond
 	// hedgeAfter is how long a call to any replica waits for one before it also asks another.
+	// One with a timeout of longCall is slow on any replica, and does so only when a third of that is over.
 	hedgeAfter = 500 * time.Millisecond
+	longCall   = 12 * time.Second
 )
 
 // Local is what a Router needs to know of its own node.
@@ -93,7 +95,11 @@ func (rt *Router) Route(req Request, timeout time.Duration, done func([]byte, er
 	s := &search{router: rt, req: req, deadline: now + timeout, giveUp: now + min(timeout, searchMax), done: done}
 	rt.Post(s.try)
 	if req.Service == CallAny {
-		rt.Executor.After(hedgeAfter, func() { rt.Post(s.hedge) })
+		wait := hedgeAfter
+		if timeout >= longCall {
+			wait = timeout / 3
+		}
+		rt.Executor.After(wait, func() { rt.Post(s.hedge) })
 	}
 }
 

@@ -18,3 +18,8 @@ func ProcessCPU() time.Duration {
 
 // Cores follows GOMAXPROCS, and so a container's CPU limit.
 func (m *Machine) Cores() int { return runtime.GOMAXPROCS(0) }
+
+// Contended asks Go's scheduler, and so holds also where the machine gives a core only part of its time.
+func (m *Machine) Contended() bool {
+	return readMetrics("/sched/goroutines/runnable:goroutines")[0] > 1
+}

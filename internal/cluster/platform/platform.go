@@ -38,6 +38,8 @@ type Env interface {
 	CPUWait(work time.Duration) time.Duration
 	// Cores is how many executors can run at once.
 	Cores() int
+	// Contended reports whether some of the process's work is waiting for one of those cores at this moment.
+	Contended() bool
 	Memory() Memory
 	// SpareFiles is how many files may be kept open only to save opening them again.
 	SpareFiles() int

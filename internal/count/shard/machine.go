@@ -14,7 +14,6 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/piece"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
-	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/leases/control"
@@ -25,10 +24,6 @@ const (
 	// defaultResidentRows is 400 MB. A healthy cluster holds 19 windows of 300,000
 	// rows, and 750,000 at a redeploy's peak, which is 14M. A region of a large fleet has more, and more memory.
 	defaultResidentRows = 16 << 20
-
-	// maxWaitingReads bounds the remote reads queued on one executor: an eighth of a
-	// second of an incident's 2,000 queries a second. More are refused.
-	maxWaitingReads = 256
 )
 
 // MethodRead is the method of Serve. It takes Question.Append's bytes, and answers with
@@ -64,6 +59,8 @@ type Config struct {
 	Building *atomic.Bool
 	// Reading, unless nil, is where the node's shards wait for their turns at short reads.
 	Reading *platform.Semaphore
+	// Serving, unless nil, is shared by the node's shards too, and paces the costly reads of other nodes.
+	Serving *Turns
 	// Routes, unless nil, is shared by the node's shards.
 	Routes *RouteCache
 	// Untargeted, unless nil, is called each second until the View's UntargetedBefore has reached its argument.
@@ -80,18 +77,12 @@ type Machine struct {
 	state   atomic.Pointer[state]
 	metrics metrics
 
-	// Slow reads have an executor of their own, so that they hold up no quick ones.
-	quickReads, slowReads readExecutor
+	queues [len(lanes)]readQueue
 
 	// The rest belongs to the group's executor.
 	compactor
 	proxied []hop.Row
 	holds   []*Hold // Those that collect late rows.
-}
-
-type readExecutor struct {
-	platform.Executor
-	waiting atomic.Int32
 }
 
 // New returns an empty replica. It must be called on the group's executor.
@@ -106,7 +97,9 @@ func New(group Group, config Config) *Machine {
 	executor := func(job string) platform.Executor {
 		return config.Env.NewExecutor(fmt.Sprintf("shard-%d-%s", config.Shard, job))
 	}
-	m.quickReads.Executor, m.slowReads.Executor = executor("read"), executor("scan")
+	for i := range m.queues {
+		m.queues[i].Executor = executor(lanes[i].name)
+	}
 	m.compactor = compactor{files: executor("files"), repairing: map[history.Span]bool{}}
 	_ = config.Env.FS().Remove(m.scratchDir()) // Only to free space: no name in it is used again.
 	m.state.Store(m.newState())
@@ -269,46 +262,12 @@ func (m *Machine) noteSpill(s *state, err error) {
 // Lead matters only to announceTrim: every replica seals and answers by itself.
 func (m *Machine) Lead(leading bool) { m.leading = leading }
 
-// Serve answers another node.
-func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error)) {
-	if method != MethodRead && method != MethodReadOrPass {
-		reply(nil, fmt.Errorf("a shard has no method %d", method))
-		return
-	}
-	q, err := DecodeQuestion(request)
-	if err != nil {
-		reply(nil, err)
-		return
-	}
-	mayPass := m.boundRemote(&q) && method == MethodReadOrPass
-	executor := &m.slowReads
-	if (q.Callee != Any || q.Callees.Few()) && q.Kind != Stops && q.Kind != Series && q.To-q.From <= history.Hour {
-		executor = &m.quickReads
-	}
-	if executor.waiting.Load() >= maxWaitingReads {
-		reply(nil, fmt.Errorf("shard %d has %d reads waiting: %w", m.config.Shard, maxWaitingReads, replica.ErrOverloaded))
-		return
-	}
-	executor.waiting.Add(1)
-	executor.Do(func() {
-		defer executor.waiting.Add(-1)
-		part, err := m.read(q, true)
-		if part.GivenUp && mayPass {
-			err = fmt.Errorf("this replica of shard %d lacks the memory: %w", m.config.Shard, replica.ErrUnavailable)
-		}
-		if err != nil {
-			reply(nil, err)
-			return
-		}
-		reply(part.Append(nil, VersionOf(request)), nil)
-	})
-}
-
 // Close stops the machine. Reads under way finish, and later ones fail.
 func (m *Machine) Close() {
 	m.closed = true
-	m.quickReads.Close()
-	m.slowReads.Close()
+	for i := range m.queues {
+		m.queues[i].Close()
+	}
 	m.files.Close()
 	m.endTurn()
 	m.state.Load().retire()

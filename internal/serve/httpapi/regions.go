@@ -21,6 +21,8 @@ func (s *server) regionRoutes() []*route {
 	// A question keeps its own slot while it waits for other regions, so their requests must never wait for that slot.
 	light, heavy, leases := newGate(64, 1024, 2*time.Second), newGate(max(2, s.heavy.slots), 64, 4*time.Second), newGate(2, 64, 10*time.Second)
 	heavy.memory, light.turns, light.slice = platform.ProcessMemory, s.light.turns, s.light.slice
+	records := newGate(16, 256, 2*time.Second) // The scrape that pages asks for those, and must not wait behind a crowd.
+	records.turns, records.slice = light.turns, light.slice
 	room := newRoom(maxBodyBytes, maxBodyBytes, defaultPatience)
 	peer := func(path string, serve func(context.Context, []byte) reply) *route {
 		return &route{method: http.MethodPost, path: path, scopes: []access.Scope{access.Regions}, room: room, post: func(_ http.ResponseWriter, r *http.Request, b *body) reply {
@@ -56,6 +58,8 @@ func (s *server) regionRoutes() []*route {
 			g := light
 			if request.Heavy() {
 				g = heavy
+			} else if request.Selection != nil {
+				g = records
 			}
 			j := job{g, func(wanted context.Context, v *visit) reply { return s.share(wanted, v, &request) }}
 			if key := request.GraphKey(); key != "" {

@@ -172,6 +172,7 @@ func (p *process) Now() time.Time        { return p.world.Now().Add(p.node.skew)
 func (p *process) Uptime() time.Duration { return p.world.now - p.booted }
 func (p *process) CPU() time.Duration    { return p.cpu }
 func (p *process) Cores() int            { return 4 }
+func (p *process) Contended() bool       { return false }
 func (p *process) SpareFiles() int       { return 12 }
 func (p *process) Random() uint64        { return p.world.Rand.Uint64() }
 func (p *process) FS() platform.FS       { return p.disk }
