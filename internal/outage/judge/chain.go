@@ -51,7 +51,7 @@ type link struct {
 type reading struct {
 	in             *observe.Input
 	clock, settled hop.Time
-	// large means that it has over aloneRows.
+	// large means that it has over aloneRows, or so many victims that it is as slow to judge.
 	large bool
 }
 
@@ -104,7 +104,7 @@ func (c *chain) small() bool {
 func (c *chain) add(r reading) {
 	in, tip := r.in, c.tip()
 	next := link{r, tip.state.Step(in), in.End, tip.settled, tip.final, tip.fixed}
-	if in.Fixed() {
+	if next.large = next.large || next.state.IsDear(); in.Fixed() {
 		next.fixed = in.End
 	}
 	if in.Finality >= outage.Settled && tip.settled == tip.end {
