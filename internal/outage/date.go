@@ -143,7 +143,7 @@ func (j *judging) redate(o *open) {
 		if p.Hurt != nil && p.Hurt.Since > since && (len(own) == len(from(own, p.Hurt.Since)) || r.explains(own, p.Hurt.Since) < 0) {
 			continue
 		}
-		p.clear(len(p.Cells)-len(from(p.Cells, since)), false)
+		p.clear(len(p.Cells) - len(from(p.Cells, since)))
 		if p.Cells, p.Cleared = own, since-1; p.Hurt != nil {
 			p.Hurt = &hurt{Since: since}
 		}

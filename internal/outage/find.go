@@ -123,7 +123,7 @@ func (j *judging) begin(kind Kind, cells []cell, usual float64) *open {
 
 func (p *path) join(o *open) {
 	p.Outage = o.ID
-	p.clear(len(p.Cells)-len(from(p.Cells, o.Since)), false)
+	p.clear(len(p.Cells) - len(from(p.Cells, o.Since)))
 }
 
 // findVictims marks the members whose own calls show that they are hurt. If the

@@ -250,7 +250,7 @@ func (j *judging) leave(o *open, p *path, n int, until hop.Window) {
 	}
 	p.Outage, p.Hurt, p.Recent, p.Logged = 0, nil, Count{}, Count{}
 	p.Elsewhere, p.Ports, p.RecentPorts = 0, nil, nil
-	p.clear(len(p.Cells), false)
+	p.clear(len(p.Cells))
 	p.Past, p.PastBehind = past{From: j.w.At}, nil
 }
 

@@ -53,21 +53,29 @@ func (p *Packed) BytesBeside(before *Packed) (n int) {
 type Packer struct {
 	coder
 	paths, spare [Unrelayed][]path
-	cells        slab
+	arena        arena
 	// last was unpacked last.
 	last Packed
 }
 
+// Room returns for how many paths it has memory.
+func (p *Packer) Room() (paths int) {
+	for _, own := range p.paths {
+		paths += cap(own)
+	}
+	return paths
+}
+
 // Pack returns what needs none of the packer's memory. It shares the bytes of the last that was unpacked, if they are the same.
 func (p *Packer) Pack(s *State) Packed {
-	p.coder = coder{data: p.data[:0], text: p.text[:0]}
+	p.coder = coder{data: p.data[:cap(p.data)], text: p.text[:0], arena: heap}
 	if s.GoesOn() {
 		p.live = new(Live)
 	}
 	p.state(s)
 	to := Packed{Live: p.live, Data: p.last.Data, Text: p.last.Text, Withheld: s.Withheld(), Paths: s.countPaths()}
-	if !bytes.Equal(to.Data, p.data) {
-		to.Data = append([]byte(nil), p.data...)
+	if !bytes.Equal(to.Data, p.written()) {
+		to.Data = append([]byte(nil), p.written()...)
 	}
 	if to.Text != string(p.text) {
 		to.Text = string(p.text)
@@ -83,13 +91,16 @@ func (p *Packer) Unpack(from *Packed) (s State) {
 	for kind := range s.Lanes {
 		s.Lanes[kind].Paths = p.paths[kind][:0]
 	}
-	p.cells.empty()
-	c := coder{reading: true, data: from.Data, unread: from.Text, slab: &p.cells}
-	if from.Live != nil {
-		c.live = new(*from.Live)
+	p.arena.empty()
+	c := coder{reading: true, data: from.Data, names: from.Text, arena: &p.arena, pathCells: &p.arena.cells}
+	if from.Live != nil { // Its relays are shared with the next state.
+		c.live, c.arena = new(*from.Live), heap
 	}
 	c.state(&s)
 	for kind := range s.Lanes {
+		if from.Live == nil {
+			s.Lanes[kind].arena = &p.arena
+		}
 		if l := &s.Lanes[kind]; len(l.Paths) == 0 {
 			l.Paths = nil
 		} else {
@@ -100,40 +111,18 @@ func (p *Packer) Unpack(from *Packed) (s State) {
 	return s
 }
 
-// A slab lends the memory for paths' cells.
-type slab struct {
-	blocks [][]cell
-	// free is the rest of the last of so many blocks that are in use.
-	free []cell
-	used int
-}
-
-func (s *slab) empty() { s.free, s.used = nil, 0 }
-
-// take returns an empty list with room for some cells and the next window's, or nil for none.
-func (s *slab) take(n int) (cells []cell) {
-	const blockCells = 4 * maxCells
-	if n == 0 || n >= blockCells {
-		return nil
-	}
-	if len(s.free) <= n {
-		if s.used == len(s.blocks) {
-			s.blocks = append(s.blocks, make([]cell, blockCells))
-		}
-		s.free, s.used = s.blocks[s.used], s.used+1
-	}
-	cells, s.free = s.free[:0:n+1], s.free[n+1:]
-	return cells
-}
-
 // A coder writes each field that it is given, or else reads it. So the layout is stated once.
 type coder struct {
-	reading    bool
+	reading bool
+	// The next number is in data at at. A writer adds its strings to text, and a reader's next is in names at nameAt.
 	data, text []byte
-	unread     string
+	names      string
+	at, nameAt int
 	// live is nil unless an outage goes on. A reader takes the relays off its own copy.
 	live *Live
-	slab *slab
+	// A reader's lists come from the arena, but for each path's own cells.
+	arena     *arena
+	pathCells *slab[cell]
 	// base is the last window other than 0. Each is stored as its distance from that.
 	base hop.Window
 	// totals has the Before of the last cell of each window, by the window's remainder. All paths of a detector have the same.
@@ -178,7 +167,7 @@ func (c *coder) detector(l *detector) {
 	}
 	float(c, &l.Strangers)
 	c.window(&l.Withheld)
-	for i := range list(c, &l.Paths) {
+	for i := range list(c, &l.Paths, new(slab[path])) {
 		switch p := &l.Paths[i]; {
 		case c.live == nil:
 			c.path(p)
@@ -188,11 +177,23 @@ func (c *coder) detector(l *detector) {
 		case c.reading:
 			*p, c.live.Relays = c.live.Relays[0], c.live.Relays[1:]
 			p.Cells = slices.Clip(p.Cells)
+		case l.arena != nil:
+			c.live.Relays = append(c.live.Relays, p.detached())
 		default:
 			c.live.Relays = append(c.live.Relays, *p)
 			c.live.Relays[len(c.live.Relays)-1].Cells = slices.Clone(p.Cells) // They may be in the slab.
 		}
 	}
+}
+
+// detached returns a copy that has nothing in an arena.
+func (p *path) detached() path {
+	w := coder{arena: heap}
+	w.path(p)
+	own := path{Outage: p.Outage, Hurt: p.Hurt}
+	r := coder{reading: true, data: slices.Clone(w.written()), names: string(w.text), arena: heap, pathCells: &heap.cells}
+	r.path(&own)
+	return own
 }
 
 // member codes what no free path has.
@@ -209,8 +210,9 @@ func (c *coder) path(p *path) {
 	c.count(&p.Usual)
 	c.window(&p.Last)
 	c.window(&p.Cleared)
-	if c.reading {
-		p.Cells = c.slab.take(c.peek())
+	if c.reading && c.data[c.at] > 0 { // They get room for the next window's.
+		n, _ := binary.Uvarint(c.data[c.at:])
+		p.Cells = c.pathCells.take(int(n) + 1)
 	}
 	c.cells(&p.Cells)
 	c.past(&p.Past)
@@ -253,9 +255,11 @@ func (c *coder) relay(r *relay) {
 // A cell begins with these flags. A steady path's are then a byte each.
 const nextWindow, knownTotal, sameCalls = 1, 2, 4
 
+var noCell cell
+
 func (c *coder) cells(cells *[]cell) {
-	last := new(cell)
-	for i := range list(c, cells) {
+	last := &noCell
+	for i := range list(c, cells, &c.arena.cells) {
 		own := &(*cells)[i]
 		var flags uint64
 		if !c.reading {
@@ -290,24 +294,26 @@ func (c *cell) repeats(last *cell) bool {
 func (c *coder) calls(own *cell) {
 	c.count(&own.Count)
 	number(c, &own.Elsewhere)
-	for k := range list(c, &own.Ports) {
+	for k := range list(c, &own.Ports, &c.arena.failures) {
 		number(c, &own.Ports[k].Port)
 		number(c, &own.Ports[k].Bad)
 	}
-	if !optional(c, &own.Relay) {
+	if !c.has(own.Relay != nil) {
 		return
+	} else if c.reading {
+		own.Relay = c.arena.relays.one()
 	}
-	for k := range list(c, &own.Relay.Behind) {
+	for k := range list(c, &own.Relay.Behind, &c.arena.entries) {
 		c.entry(&own.Relay.Behind[k])
 	}
-	for k := range list(c, &own.Relay.Erred) {
+	for k := range list(c, &own.Relay.Erred, new(slab[Path])) {
 		c.name(&own.Relay.Erred[k])
 	}
 	c.flag(&own.Relay.Silent)
 }
 
 func (c *coder) pastEntries(all *[]pastEntry) {
-	for i := range list(c, all) {
+	for i := range list(c, all, &c.arena.pasts) {
 		c.entry(&(*all)[i].Entry)
 		c.past(&(*all)[i].Past)
 	}
@@ -332,30 +338,37 @@ func (c *coder) name(p *Path) {
 func (c *coder) past(p *past) {
 	c.window(&p.Last)
 	c.window(&p.From)
-	if n := c.uint(uint64(len(p.Packed))); !c.reading {
-		c.data = append(c.data, p.Packed...)
+	n := int(c.uint(uint64(len(p.Packed))))
+	if !c.reading {
+		c.reserve(n)
+		copy(c.data[c.at:], p.Packed)
 	} else if n > 0 {
-		p.Packed, c.data = c.data[:n:n], c.data[n:]
+		p.Packed = c.data[c.at : c.at+n : c.at+n]
 	}
+	c.at += n
 }
 
 func (c *coder) string(s *string) {
-	if n := c.uint(uint64(len(*s))); c.reading {
-		*s, c.unread = c.unread[:n], c.unread[n:]
-	} else {
+	switch n := int(c.uint(uint64(len(*s)))); {
+	case n == 0:
+	case c.reading:
+		*s = c.names[c.nameAt : c.nameAt+n]
+		c.nameAt += n
+	default:
 		c.text = append(c.text, *s...)
 	}
 }
 
 func (c *coder) ports(ports *[]uint16) {
-	for i := range list(c, ports) {
+	for i := range list(c, ports, new(slab[uint16])) {
 		number(c, &(*ports)[i])
 	}
 }
 
 func (c *coder) count(n *Count) {
-	number(c, &n.Calls)
-	number(c, &n.Bad)
+	if calls, bad := c.uint(uint64(n.Calls)), c.uint(uint64(n.Bad)); c.reading {
+		*n = Count{int64(calls), int64(bad)}
+	}
 }
 
 func (c *coder) window(w *hop.Window) {
@@ -381,26 +394,42 @@ func (c *coder) flag(b *bool) {
 // has writes whether some fields follow, or reads that.
 func (c *coder) has(some bool) bool { return c.uint(packed.Bit(some)) != 0 }
 
-// peek returns the next value, and leaves it unread.
-func (c *coder) peek() int {
-	v, _ := binary.Uvarint(c.data)
-	return int(v)
-}
-
 // uint writes a value, or else returns the next.
 func (c *coder) uint(v uint64) uint64 {
-	switch {
-	case !c.reading:
-		c.data = binary.AppendUvarint(c.data, v)
-	case c.data[0] < 0x80:
-		v, c.data = uint64(c.data[0]), c.data[1:]
-	default:
-		var n int
-		v, n = binary.Uvarint(c.data)
-		c.data = c.data[n:]
+	if c.reading {
+		if next := c.data[c.at]; next < 0x80 { // Most take one byte.
+			c.at++
+			return uint64(next)
+		}
+	} else if v < 0x80 && c.at < len(c.data) {
+		c.data[c.at] = byte(v)
+		c.at++
+		return v
 	}
+	return c.anyUint(v)
+}
+
+func (c *coder) anyUint(v uint64) uint64 {
+	var n int
+	if c.reading {
+		v, n = binary.Uvarint(c.data[c.at:])
+	} else {
+		c.reserve(binary.MaxVarintLen64)
+		n = binary.PutUvarint(c.data[c.at:], v)
+	}
+	c.at += n
 	return v
 }
+
+// reserve gives a writer room for so many more bytes.
+func (c *coder) reserve(n int) {
+	if c.at+n > len(c.data) {
+		c.data = append(make([]byte, 0, 2*(c.at+n)), c.written()...)
+		c.data = c.data[:cap(c.data)]
+	}
+}
+
+func (c *coder) written() []byte { return c.data[:c.at] }
 
 func number[T ~int | ~int64 | ~uint8 | ~uint16 | ~uint32](c *coder, n *T) {
 	if v := c.uint(uint64(*n)); c.reading {
@@ -421,15 +450,14 @@ func float[T float32 | float64](c *coder, f *T) {
 }
 
 // list codes a list's length, and returns it. A list that is read has so many zero items, in its own memory if that has room.
-func list[T any](c *coder, items *[]T) int {
+func list[T any](c *coder, items *[]T, from *slab[T]) int {
 	n := int(c.uint(uint64(len(*items))))
-	switch {
-	case !c.reading || n == 0:
-	case n <= cap(*items):
+	if c.reading && n > 0 {
+		if n > cap(*items) {
+			*items = from.take(n)
+		}
 		*items = (*items)[:n]
 		clear(*items)
-	default:
-		*items = make([]T, n)
 	}
 	return n
 }

@@ -59,7 +59,7 @@ func TestPackingKeepsEveryFieldOfAState(t *testing.T) {
 		rest := packer.Pack(&s)
 		got := packer.Unpack(&rest)
 		for kind := range got.Lanes {
-			got.Lanes[kind].spare = nil
+			got.Lanes[kind].spare, got.Lanes[kind].arena = nil, nil
 		}
 		if (rest.Live != nil) != s.GoesOn() || !reflect.DeepEqual(got, s) {
 			t.Fatalf("seed %d: the state was\n%.2000v\nand is\n%.2000v", seed, s, got)

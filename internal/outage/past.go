@@ -47,11 +47,11 @@ func (p past) after(w hop.Window) past {
 }
 
 // plus returns a past with a later window. It ignores one that it has.
-func (p past) plus(at hop.Window, c Count) past {
+func (p past) plus(at hop.Window, c Count, lists *arena) past {
 	if last := max(p.Last, p.From); at > last {
 		var scratch [3 * binary.MaxVarintLen64]byte
 		more := binary.AppendUvarint(binary.AppendUvarint(binary.AppendUvarint(scratch[:0], uint64(at-last)), uint64(c.Calls)), uint64(c.Bad))
-		p.Last, p.Packed = at, slices.Concat(p.Packed, more)
+		p.Last, p.Packed = at, append(append(lists.bytes.take(len(p.Packed)+len(more)), p.Packed...), more...)
 	}
 	return p
 }
@@ -65,15 +65,15 @@ func (p past) cells() (cells []cell) {
 }
 
 // remember adds a cell that is being dropped to a path's past, and forgets the windows up to one.
-func (p *path) remember(c *cell, forget hop.Window) {
-	if p.Past = p.Past.after(forget).plus(c.At, c.seen().plus(Count{Calls: c.Elsewhere})); c.Relay != nil {
-		p.PastBehind = withEntries(p.PastBehind, c, forget)
+func (p *path) remember(c *cell, forget hop.Window, lists *arena) {
+	if p.Past = p.Past.after(forget).plus(c.At, c.seen().plus(Count{Calls: c.Elsewhere}), lists); c.Relay != nil {
+		p.PastBehind = withEntries(p.PastBehind, c, forget, lists)
 	}
 }
 
 // withEntries returns some pasts with the calls behind a later cell, and forgets the windows up to one.
-func withEntries(old []pastEntry, c *cell, forget hop.Window) []pastEntry {
-	all := make([]pastEntry, 0, len(old))
+func withEntries(old []pastEntry, c *cell, forget hop.Window, lists *arena) []pastEntry {
+	all := lists.pasts.take(len(old) + len(c.Relay.Behind)/2 + 1)
 	keepBefore := func(e *Entry) {
 		for ; len(old) > 0 && (e == nil || old[0].Entry.Compare(e.Path) < 0); old = old[1:] {
 			if old[0].Past.Last > forget {
@@ -86,19 +86,19 @@ func withEntries(old []pastEntry, c *cell, forget hop.Window) []pastEntry {
 		if keepBefore(&e); len(old) > 0 && old[0].Entry.Path == e.Path {
 			own, old = old[0].Past, old[1:]
 		}
-		all = append(all, pastEntry{Entry: e, Past: own.after(forget).plus(c.At, Count{Calls: e.Calls})})
+		all = append(all, pastEntry{Entry: e, Past: own.after(forget).plus(c.At, Count{Calls: e.Calls}, lists)})
 	}
 	keepBefore(nil)
 	return all
 }
 
 // noteUntried keeps the calls behind a window in which a relay made no attempt. They are no evidence, and are only counted.
-func (p *path) noteUntried(c *cell) {
+func (p *path) noteUntried(c *cell, lists *arena) {
 	kept := hop.Window(hour)
 	if p.Outage != 0 {
 		kept = day
 	}
-	p.Untried = withEntries(p.Untried, c, max(min(p.Past.From, p.Cleared), c.At-kept))
+	p.Untried = withEntries(p.Untried, c, max(min(p.Past.From, p.Cleared), c.At-kept), lists)
 }
 
 // untried sums those of one path behind it from since up to until, which may be 0. A window that has since got a cell is counted there.

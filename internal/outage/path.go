@@ -170,6 +170,9 @@ func (j *judging) count(p *path, rows []Row, known *path) bool {
 	for i := range rows {
 		r, part := &rows[i], j.part(rows, i, known)
 		if c.Count = c.plus(part); part.Bad > 0 && r.Port != 0 {
+			if c.Ports == nil {
+				c.Ports = j.lists.failures.take(1)
+			}
 			c.Ports = append(c.Ports, failures{Port: r.Port, Bad: part.Bad})
 		}
 		if r.Declined {
@@ -197,7 +200,7 @@ func (j *judging) count(p *path, rows []Row, known *path) bool {
 	}
 	j.countRelay(p, &c, relayRow)
 	if j.noteErred(p, &c); c.Calls == 0 && relayRow != nil {
-		p.noteUntried(&c)
+		p.noteUntried(&c, j.lists)
 	}
 	if c.Calls == 0 && known == nil && relayRow != nil && j.kind == FailedFlows { // A pool's first flow may be one that fails.
 		p.Last = c.At
@@ -207,8 +210,8 @@ func (j *judging) count(p *path, rows []Row, known *path) bool {
 		return false
 	}
 	c.Elsewhere, p.Elsewhere = p.Elsewhere, 0
-	if !j.lent {
-		p.Cells = slices.Clip(p.Cells)
+	if !j.lent || len(p.Cells) == cap(p.Cells) {
+		p.Cells = append(j.lists.cells.take(len(p.Cells)+1), p.Cells...)
 	}
 	p.Last, p.Cells, p.Busy = c.At, append(p.Cells, c), c.Calls > quietCalls
 	return true
@@ -216,12 +219,13 @@ func (j *judging) count(p *path, rows []Row, known *path) bool {
 
 // trimPaths drops the cells that can be no outage's start, and the paths that have been idle for a day.
 func (j *judging) trimPaths() {
-	now := j.w.At
+	now, idle := j.w.At, false
 	j.foldMembers()
 	for i := range j.Paths {
 		p := &j.Paths[i]
 		switch {
 		case p.Last != now || p.Outage != 0:
+			idle = idle || p.isIdle(now)
 		default:
 			keep := len(suspect(p.Cells, p.usual()))
 			for which, pool := range j.Pools {
@@ -229,30 +233,44 @@ func (j *judging) trimPaths() {
 					keep = max(keep, len(from(p.Cells, pool.Since)))
 				}
 			}
-			p.clear(len(p.Cells)-min(keep, maxCells), true)
+			p.clearUsual(len(p.Cells)-min(keep, maxCells), j.lists)
 		}
 	}
-	j.Paths = slices.DeleteFunc(j.Paths, func(p path) bool { return p.Outage == 0 && now-p.Last > day })
+	if idle {
+		j.Paths = slices.DeleteFunc(j.Paths, func(p path) bool { return p.isIdle(now) })
+	}
 }
 
-// clear drops a path's first n cells. If they were of no outage, they are part of what is usual.
-func (p *path) clear(n int, usual bool) {
+func (p *path) isIdle(now hop.Window) bool {
+	return p.Outage == 0 && now-p.Last > day
+}
+
+// clearUsual drops a path's first n cells, which were of no outage and so are part of what is usual.
+func (p *path) clearUsual(n int, lists *arena) {
 	if n == 0 {
 		return
 	}
-	if usual {
-		if p.Cells[n-1].At/hour != p.Cleared/hour && p.Usual.Calls > usualFrom {
-			p.Usual = p.Usual.halved()
-		}
-		p.Usual = p.Usual.plus(sum(p.Cells[:n]))
+	if p.Cells[n-1].At/hour != p.Cleared/hour && p.Usual.Calls > usualFrom {
+		p.Usual = p.Usual.halved()
 	}
+	p.Usual = p.Usual.plus(sum(p.Cells[:n]))
 	for i := range n {
-		if usual {
-			p.remember(&p.Cells[i], p.Cells[i].At-pastWindows)
-		} else if p.Hurt == nil || p.Hurt.Count == (Count{}) { // Its outage may yet be dated again.
-			p.remember(&p.Cells[i], p.Cells[i].At-maxCells)
-		}
+		p.remember(&p.Cells[i], p.Cells[i].At-pastWindows, lists)
 	}
+	p.drop(n)
+}
+
+// clear drops the first n cells of a path that is in an outage, or was.
+func (p *path) clear(n int) {
+	for i := 0; i < n && (p.Hurt == nil || p.Hurt.Count == Count{}); i++ { // Its outage may yet be dated again.
+		p.remember(&p.Cells[i], p.Cells[i].At-maxCells, heap)
+	}
+	if n > 0 {
+		p.drop(n)
+	}
+}
+
+func (p *path) drop(n int) {
 	p.Cleared, p.Cells = p.Cells[n-1].At, p.Cells[n:]
 	if len(p.Cells) == 0 {
 		p.Cells, p.RejectedAt, p.Upstream = nil, "", 0

@@ -33,8 +33,8 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 	if row == nil && p.Carries == nil {
 		return
 	}
-	if c.Relay = new(relayed); row != nil {
-		c.Relay.Behind = slices.DeleteFunc(slices.Clone(row.Behind), func(e Entry) bool { return (j.w.Finality == Open || row.ParkedBehind) && !j.hasCarried(p, e.Path) })
+	if c.Relay = j.lists.relays.one(); row != nil {
+		c.Relay.Behind = slices.DeleteFunc(append(j.lists.entries.take(len(row.Behind)), row.Behind...), func(e Entry) bool { return (j.w.Finality == Open || row.ParkedBehind) && !j.hasCarried(p, e.Path) })
 		p.Rerouted = row.Rerouted
 	}
 	unwatched := row != nil && row.Unwatched && p.Carries != nil && j.w.missesSince(p.Carries.Relayed[len(p.Carries.Relayed)-1].At)
@@ -212,7 +212,7 @@ func (j *judging) findUnrelayed() {
 		if _, failures := onset(p.Cells, p.usual()); failures < strong {
 			o.Excuse = r.excuse(j.w.At)
 		}
-		p.clear(len(earlier), false)
+		p.clear(len(earlier))
 		p.Outage, p.Cells, p.Hurt = o.ID, r.Stopped, &hurt{Since: o.Since}
 	}
 }

@@ -1,6 +1,7 @@
 package outage
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -88,6 +89,8 @@ type detector struct {
 	Withheld  hop.Window `cbor:",omitempty"`
 	// spare, unless nil, is lent for the paths of the next step, and so is the room after each path's cells.
 	spare []path
+	// arena, unless nil, lends its steps their lists.
+	arena *arena
 }
 
 // judging is one step of a detector. It owns the slices Paths and Open, but nothing that their elements point to.
@@ -104,14 +107,16 @@ type judging struct {
 	// before is Total before this window.
 	before Count
 	// lent means that the detector had a spare.
-	lent  bool
+	lent bool
+	// lists is its arena, or the heap.
+	lists *arena
 	ended []Outage
 }
 
 func (j *judging) run() {
-	j.Open, j.before = slices.Clone(j.Open), j.Total
+	j.Open, j.before, j.lists = slices.Clone(j.Open), j.Total, cmp.Or(j.arena, heap)
 	if j.countRows(); j.Total != j.before {
-		j.Past = j.Past.after(j.w.At-maxCells).plus(j.w.At, j.Total.minus(j.before))
+		j.Past = j.Past.after(j.w.At-maxCells).plus(j.w.At, j.Total.minus(j.before), j.lists)
 	}
 	for i := range j.Open {
 		j.follow(&j.Open[i])

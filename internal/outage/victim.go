@@ -37,7 +37,7 @@ const erredFor = 3
 func (p *path) setHurt(o *open) {
 	if p.Hurt == nil {
 		since := p.start(o)
-		p.clear(len(p.Cells)-len(from(p.Cells, since)), false)
+		p.clear(len(p.Cells) - len(from(p.Cells, since)))
 		p.Hurt = &hurt{Since: since}
 	}
 }
@@ -73,7 +73,7 @@ func (p *path) fold(o *open, keep int) {
 		p.Hurt = p.Hurt.plus(p.Cells[:n])
 		p.foldUntried(p.Cells[n-1].At + 1)
 	}
-	p.clear(n, false)
+	p.clear(n)
 }
 
 // foldUntried moves the untried calls before a window into a Hurt that is not yet shared.

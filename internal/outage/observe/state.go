@@ -2,6 +2,7 @@ package observe
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"io"
@@ -127,7 +128,8 @@ func (b *State) Step(in *Input) *State {
 	crowded := b.crowded()
 	cuts := divide(in.count, len(in.parties), func(party int) uint32 { return in.starts[party].rows })
 	for _, t := range inParts(cuts, func(from, to int) *stepping {
-		t := &stepping{deferred: deferred, crowded: crowded, sums: in.hasSums()}
+		t := &stepping{deferred: deferred, crowded: crowded, sums: in.hasSums(), scratch: scratches.Get().(*scratch)}
+		defer t.release()
 		t.merge(among(b.services, func(s service) Name { return s.Name }, in, from, to), now.shares(from, to, among(more, func(n Name) Name { return n }, in, from, to)))
 		return t
 	}) {
@@ -205,13 +207,28 @@ func (r recalled) shareOf(name Name) share {
 	return own
 }
 
+// scratch is the memory that a part is stepped in. The largest service's takes megabytes.
+type scratch struct {
+	layout layout
+	packer outage.Packer
+}
+
+var scratches = sync.Pool{New: func() any { return new(scratch) }}
+
+// release keeps it for another step, unless a huge service has made it too dear to.
+func (s *scratch) release() {
+	const mostRows = 50_000
+	if s.packer.Room()+cap(s.layout.window.Flows.Rows) <= 2*mostRows {
+		scratches.Put(s)
+	}
+}
+
 // stepping makes a part of a state. The last deferred input is the one to take in.
 type stepping struct {
 	deferred []recalled
 	services []service
 	ended    []outage.Record
-	layout   layout
-	packer   outage.Packer
+	*scratch
 	// crowded says which counts of paths to halve, and full that the service in hand may have no new one.
 	crowded func(paths int) bool
 	full    bool
@@ -354,9 +371,13 @@ func (b *State) Encode(w io.Writer, v compat.Version) error {
 		b = new(State)
 	}
 	out := bufio.NewWriter(w)
+	var data bytes.Buffer
+	var failure error
 	write := func(v any) {
-		data := codec.Append(nil, v)
-		_, _ = out.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(data))), data...)) // Flush returns the first error.
+		data.Reset()
+		failure = cmp.Or(failure, codec.Write(&data, v))
+		_, _ = out.Write(binary.LittleEndian.AppendUint32(out.AvailableBuffer(), uint32(data.Len()))) // Flush returns the first error.
+		_, _ = out.Write(data.Bytes())
 	}
 	write(stateHead{b.end, len(b.services), slices.SortedFunc(maps.Values(b.recentBackends), func(g, h recentBackend) int { return g.Door.compare(h.Door) }), b.trails, b.lost, b.tenancies})
 	var packer outage.Packer
@@ -368,21 +389,22 @@ func (b *State) Encode(w io.Writer, v compat.Version) error {
 		}
 		write(own)
 	}
-	return out.Flush()
+	return cmp.Or(failure, out.Flush())
 }
 
 // DecodeState reads what Encode wrote, and nothing after it.
 func DecodeState(r io.Reader) (*State, error) {
+	var data bytes.Buffer
 	read := func(v any) error {
 		var size uint32
 		if err := binary.Read(r, binary.LittleEndian, &size); err != nil {
 			return err
 		}
-		data, err := io.ReadAll(io.LimitReader(r, int64(size)))
-		if err != nil {
+		data.Reset()
+		if _, err := data.ReadFrom(io.LimitReader(r, int64(size))); err != nil {
 			return err
 		}
-		return codec.Decode(data, v)
+		return codec.Decode(data.Bytes(), v)
 	}
 	var head stateHead
 	if err := read(&head); err != nil {
