@@ -44,7 +44,7 @@ func (s *state) noteHearing(src *source, r *run, b *wire.Batch, clock hop.Time) 
 		h.AdvancedAt = s.Uptime
 	}
 	spokenOf := hop.Time(max(b.Latest, b.CompleteBefore))
-	if b.Flows > 0 && s.Version >= version8 { // Its progress is its source's, which a later run may have put on it.
+	if (b.Flows > 0 || b.Seq > 0) && s.Version >= version8 { // Its progress is its source's, which a later run may have put on it.
 		spokenOf = hop.Time(b.Latest)
 	}
 	h.FirstOn, h.AliveOn = cmp.Or(h.FirstOn, clock), max(h.AliveOn, min(spokenOf, clock))

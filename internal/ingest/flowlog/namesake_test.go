@@ -63,16 +63,18 @@ func TestAKilledRunsSpoolMakesItNoNamesake(t *testing.T) {
 }
 
 func TestAFormerRunsBatchWithItsSourcesPresentProgressMakesItNoNamesake(t *testing.T) {
-	c := newIncident(t, 0)
-	c.play(request{run: "old", seq: 1, since: 900, flows: []int{990}, states: 990})
-	c.pass(20, false)
-	c.play(request{run: "new", since: 1000, states: 1020})
-	c.pass(20, false)
-	c.play(request{run: "old", seq: 2, since: 900, flows: []int{999}, states: 1040})
-	c.pass(40, false)
-	c.play(request{run: "new", states: 1080})
-	if owed := c.owedFrom(c.Sources[0]); owed != hop.Forever {
-		t.Errorf("the former run holds the windows from %d", (owed-at(0))/1e9)
+	for _, flows := range [][]int{{999}, nil} {
+		c := newIncident(t, 0)
+		c.play(request{run: "old", seq: 1, since: 900, flows: []int{990}, states: 990})
+		c.pass(20, false)
+		c.play(request{run: "new", since: 1000, states: 1020})
+		c.pass(20, false)
+		c.play(request{run: "old", seq: 2, since: 900, flows: flows, states: 1040})
+		c.pass(40, false)
+		c.play(request{run: "new", states: 1080})
+		if owed := c.owedFrom(c.Sources[0]); owed != hop.Forever {
+			t.Errorf("with the flows %v, the former run holds the windows from %d", flows, (owed-at(0))/1e9)
+		}
 	}
 }
 
