@@ -63,7 +63,7 @@ func (o *outbox) reportDamage(p *parcel) bool {
 	for {
 		h.Clock = time.Now().UnixNano()
 		var outcome Outcome
-		e := errandFor(new(wire.Encoder).Append(nil, h, nil))
+		e := errandFor(o.run.emptyBatch(h))
 		e.again = o.persist
 		sender.send(o.ctx, e, &outcome)
 		switch {

@@ -219,7 +219,7 @@ func (o *outbox) beat(ctx context.Context, v *voice, sender *Sender, h wire.Head
 	taken.report(&h)
 	o.run.dateLoss(&h, taken.first)
 	var outcome Outcome
-	e := errandFor(new(wire.Encoder).Append(nil, h, nil))
+	e := errandFor(o.run.emptyBatch(h))
 	e.again = o.persist
 	sender.send(ctx, e, &outcome)
 	o.mu.Lock()
@@ -274,7 +274,7 @@ func (o *outbox) end(ctx context.Context) error {
 	for _, h := range empty {
 		sender := o.client.NewSender(h.Source)
 		h.Clock = time.Now().UnixNano()
-		sender.Send(ctx, new(wire.Encoder).Append(nil, h, nil)) // If it is refused, that name is taken and so not missing.
+		sender.Send(ctx, o.run.emptyBatch(h)) // If it is refused, that name is taken and so not missing.
 		sender.Close()
 	}
 	if h := headers[0]; (h.Lost > 0 || h.Blind != "") && o.run.isLive() {

@@ -149,11 +149,16 @@ func (c *Client) NewProbe(cfg ProbeConfig) (*Probe, error) {
 // Add takes all of the flows or, with an error, none. It waits while the batches
 // that are not yet stored fill their bound.
 func (p *Probe) Add(ctx context.Context, flows ...api.Flow) error {
+	if adds := &p.outbox.run.addsFlows; !adds.Load() {
+		adds.Store(true)
+	}
 	return add(ctx, p, "flows", flows, wire.FlowFrom, &p.open.flows, p.cfg.BatchFlows)
 }
 
 // AddRequests is Add for the lines of an access log. All else that a probe does for flows, it does for these too.
+// A program that sends only a log calls it before its first Advance, even with no requests. Its time then does not count as watched.
 func (p *Probe) AddRequests(ctx context.Context, requests ...api.Request) error {
+	p.outbox.run.addsRequests.Store(true)
 	if slices.ContainsFunc(requests, func(r api.Request) bool { return r.Interrupted || r.Stalled || r.SilentSeconds > 0 }) && !p.IsFinalized(ctx) {
 		requests = slices.DeleteFunc(slices.Clone(requests), func(r api.Request) bool { return r.Stalled })
 		for i := range requests {
@@ -266,7 +271,7 @@ func (p *Probe) spoolLoss() {
 	if taken := p.outbox.unreported(); taken.flows > 0 && p.outbox.spool != nil {
 		h := p.nextHeader()
 		taken.report(&h)
-		p.outbox.push([][]byte{p.encoder.Append(nil, h, nil)}, taken, taken.since)
+		p.outbox.push([][]byte{p.outbox.run.emptyBatch(h)}, taken, taken.since)
 	}
 }
 

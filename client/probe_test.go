@@ -277,3 +277,19 @@ func TestStoppingWithoutASpoolReportsEveryBatch(t *testing.T) {
 		t.Fatalf("got %v", err)
 	}
 }
+
+func TestAProgramThatHasOnlyAddedRequestsSaysThatItFollowsALog(t *testing.T) {
+	for _, addsFlows := range []bool{false, true} {
+		cluster := ingesttest.Start(t)
+		r := newRig(t, cluster, ProbeConfig{BatchDelay: time.Hour})
+		check(t, r.AddRequests(t.Context()))
+		if addsFlows {
+			r.add(0, 0)
+		}
+		check(t, r.Close(t.Context()))
+		taken := cluster.State().Taken
+		if len(taken) == 0 || slices.ContainsFunc(taken, func(a attempt) bool { return a.Log == addsFlows }) {
+			t.Errorf("adds flows: %v; the cluster has taken %+v", addsFlows, taken)
+		}
+	}
+}

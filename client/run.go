@@ -3,6 +3,7 @@ package client
 import (
 	"crypto/rand"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/leasemap/leasemap/wire"
@@ -11,6 +12,8 @@ import (
 // A run is one life of a probe, as all its requests describe it.
 type run struct {
 	name string
+	// addsFlows and addsRequests say which the program has called for, even with none.
+	addsFlows, addsRequests atomic.Bool
 
 	mu            sync.Mutex
 	watchingSince int64
@@ -96,4 +99,12 @@ func (r *run) header(source string) wire.Header {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return wire.Header{Source: source, Run: r.name, WatchingSince: r.sinceLocked(source), Blind: r.blind}
+}
+
+// emptyBatch returns one with no records. That of a program which adds only requests says so, since a log's time is not watched.
+func (r *run) emptyBatch(h wire.Header) []byte {
+	if r.addsRequests.Load() && !r.addsFlows.Load() {
+		return new(wire.Encoder).AppendLog(nil, h, nil)
+	}
+	return new(wire.Encoder).Append(nil, h, nil)
 }

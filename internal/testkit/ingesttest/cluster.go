@@ -38,6 +38,8 @@ type Attempt struct {
 	Events []api.Event
 	// EventsOnly is a lease request's.
 	EventsOnly bool
+	// Log says that a batch is one of an access log.
+	Log bool
 }
 
 // A Source is what the cluster has taken from one sender.
