@@ -6,6 +6,6 @@
 
 **Cause.** Only a retired source with `release_on_retire` had its word set aside, so each kept the lease on the other's. The recomputation had the same rule.
 
-**Fix.** From cluster version 9 on, the word of a source that was retired as gone or stale keeps no lease; see [what a retirement does](../retirement.md). That of one retired under earlier rules still does, as nothing recorded whether it was gone.
+**Fix.** From cluster version 9 on, the word of a source that was retired as gone or stale keeps no lease; see [what a retirement does](../retirement.md). Nothing recorded that under earlier rules, so finalizing the upgrade takes every retired source but an import's for gone.
 
-**Test.** `TestAPlainLeaseEndsWithTheLastOfItsGoneSources` in `internal/leases/control`.
+**Test.** `TestAPlainLeaseEndsWithTheLastOfItsGoneSources` and `TestTheWordOfASourceThatWasRetiredBeforeTheUpgradeKeepsNoLease` in `internal/leases/control`.

@@ -107,3 +107,32 @@ func TestEverNewNamesAreRefusedThoughTheirLeasesHaveLeftMemory(t *testing.T) {
 		t.Errorf("names of %d bytes have been taken", bytes)
 	}
 }
+
+func TestAFloodOfScopesIsRefusedUntilTheirSourcesAreRetired(t *testing.T) {
+	s := newScenario(t)
+	s.memory = smallMemory
+	states := func(source, addresses int) *api.Error {
+		req := api.LeaseRequest{Source: fmt.Sprint("s", source), CompleteBefore: at(s.now)}
+		for i := range addresses {
+			req.Prefixes = append(req.Prefixes, netip.PrefixFrom(netip.AddrFrom4([4]byte{10, byte(source), byte(i >> 7), byte(i << 1)}), 32))
+		}
+		_, refusal := s.try(req)
+		return refusal
+	}
+	taken := 0
+	for ; states(taken, 500) == nil; taken++ {
+		if taken*500*80 > smallMemory/4 {
+			t.Fatalf("%d scopes have been taken", taken)
+		}
+	}
+	if again, small := states(0, 500), states(200, 5); again != nil || small != nil {
+		t.Errorf("a scope that is said again gets %v, and a small one %v", again, small)
+	}
+	if refusal := states(taken, 500); refusal == nil || refusal.Code != api.CodeOverloaded {
+		t.Fatalf("a large one gets %v", refusal)
+	}
+	s.change(api.Retire, "s1")
+	if refusal := states(taken, 500); refusal != nil {
+		t.Errorf("after a retirement it gets %v", refusal)
+	}
+}

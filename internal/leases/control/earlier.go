@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
@@ -86,6 +87,14 @@ func (c *core) startUnsureRoutes(rules int) {
 		c.table.CountUnsureFrom(hop.Forever)
 	default:
 		c.table.CountUnsureFrom(c.CloseBefore)
+	}
+}
+
+// adoptRetirements takes every source that release 0.6.0 has retired for gone, since nothing recorded which of them were.
+func (c *core) adoptRetirements() {
+	for i := range c.Sources {
+		s := &c.Sources[i]
+		s.RetiredGone = s.State == api.SourceRetired && !s.isImport()
 	}
 }
 

@@ -380,14 +380,22 @@ func TestRetiringASourceChangesNoFixedOwnerOutsideItsScope(t *testing.T) {
 	s.wantHolders(1310, "")
 }
 
-func TestASecondSenderUnderOneNameCostsOnlyItsScope(t *testing.T) {
-	s := twoSources(t)
-	for range 30 {
-		s.keepUp(10, "west")
-		s.send(api.LeaseRequest{Source: "east", Instance: "one", CompleteBefore: at(s.now)})
-		_, _ = s.try(api.LeaseRequest{Source: "east", Instance: "two"})
+// The refused sender's addresses are in no scope, so nothing could be parked for them.
+func TestNoLeaseOfARefusedSenderIsTooLateUnderItsOwnName(t *testing.T) {
+	for _, passedOver := range []bool{false, true} {
+		s, lag := twoSources(t), 0
+		if passedOver {
+			s.keepUp(600, "west")
+			lag = 590
+		}
+		began := s.now
+		for range 60 {
+			s.send(api.LeaseRequest{Source: "east", Instance: "one", CompleteBefore: at(s.now - lag)})
+			_, _ = s.try(api.LeaseRequest{Source: "east", Instance: "two"})
+			s.keepUp(10, "west")
+		}
+		if late := s.send(api.LeaseRequest{Source: "south", Events: []api.Event{leased(began, 9, "db")}}); len(late) > 0 || s.source("east").PassedOver != passedOver {
+			t.Errorf("passed over at first: %v, and now: %v; too late: %+v", passedOver, s.source("east").PassedOver, late)
+		}
 	}
-	s.wantAwaited(api.Awaited{Source: "east", Since: at(1010), PassedOver: true})
-	s.wantDoubted(1009)
-	s.wantDoubted(1010, 0, 1, 2, 3)
 }

@@ -114,3 +114,23 @@ func TestAProgramsScopeComesIntoForceWhateverItSendsFirst(t *testing.T) {
 		})
 	}
 }
+
+func TestAPoolOfOneAddressHasItOnlyBetweenTenants(t *testing.T) {
+	release := leased(200, 0, "cart")
+	release.Kind = api.Release
+	claim := api.Claim{Address: prefixes("10.0.0.0/32")[0], Workload: "vm", Service: "db", Sure: api.Period{From: at(300), Until: at(400)}, Yields: api.YieldMeanwhile}
+	s := emptyCluster(t, 1000, "file", "sched", "vms")
+	s.sendOnly("file", officeRange(50))
+	s.send(api.LeaseRequest{Source: "sched", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.0/32"), Reserved: true}})
+	s.send(api.LeaseRequest{Source: "sched", Events: []api.Event{leased(100, 0, "cart"), release}})
+	s.send(api.LeaseRequest{Source: "vms", Open: true, Run: "r", Claims: []api.Claim{claim}, CompleteBefore: at(50)})
+	for second, want := range map[int]string{60: "", 150: "cart", 250: "", 350: "db", 450: ""} {
+		s.wantHolders(second, want, "office")
+	}
+	if conflicts := s.table.Conflicts(sec(0), sec(500)); len(conflicts) > 0 {
+		t.Errorf("the conflicts are %+v", conflicts)
+	}
+	s.send(api.LeaseRequest{Source: "sched", CompleteBefore: at(500)})
+	s.send(api.LeaseRequest{Source: "sched", LeaseScope: api.LeaseScope{Prefixes: prefixes(), Reserved: true}})
+	s.wantHolders(550, "office")
+}

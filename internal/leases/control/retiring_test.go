@@ -179,3 +179,17 @@ func TestARenewalThatWaitedForAnotherSourceCountsInTheTimeThatWasInDoubt(t *test
 	d.keepUp(1, "other", "lab")
 	d.wantHolders(d.now-40, "cart")
 }
+
+func TestTheWordOfASourceThatWasRetiredBeforeTheUpgradeKeepsNoLease(t *testing.T) {
+	s, held := newScenarioAt(t, compat.First), []api.Event{leased(990, 0, "cart")}
+	s.send(api.LeaseRequest{Source: "sched", Events: held})
+	s.send(api.LeaseRequest{Source: "twin", Events: held})
+	s.keepUp(30, "other", "sched", "twin")
+	s.keepUp(300, "other", "twin")
+	s.change(api.Retire, "sched")
+	s.version = compat.Second
+	s.keepUp(300, "other")
+	s.wantHolders(s.now, "cart")
+	s.change(api.Retire, "twin")
+	s.wantHolders(s.now, "")
+}

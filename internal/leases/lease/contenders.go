@@ -14,7 +14,8 @@ import (
 type contender struct {
 	period
 	ownership
-	sure, prevails bool
+	// A backstop counts only while there is no other contender.
+	sure, prevails, backstop bool
 	// since is 0 unless the contender is sure and dated. It is hidden while another's since is after hiddenAfter.
 	since, hiddenAfter hop.Time
 	party              hop.Party
@@ -53,6 +54,7 @@ func contendersOf(records []record, eventOwnerships []ownership) (all []contende
 		if c.period = v.possible(); c.period != v.sure() {
 			all = append(all, c)
 		}
+		c.backstop = v.ID == poolID && !r.addr.IsRange()
 		if c.period, c.sure, c.prevails, c.since = v.sure(), true, v.Yields >= prevail || v.ID == poolID, v.Since; !c.isEmpty() {
 			all = append(all, c)
 		}
@@ -69,7 +71,9 @@ func (t tally) with(c *contender) tally {
 		return o == nil || cmp.Or(cmp.Compare(bit(c.sure)+bit(c.prevails), bit(o.sure)+bit(o.prevails)), cmp.Compare(c.since, o.since), cmp.Compare(c.owner, o.owner)) > 0
 	}
 	switch {
-	case c == nil:
+	case c == nil, c.backstop && t.first != nil && (!t.first.backstop || !beats(t.first)):
+	case t.first != nil && t.first.backstop:
+		t.first = c
 	case beats(t.first):
 		if t.first != nil && t.first.party != c.party {
 			t.rival = t.first

@@ -10,10 +10,11 @@ import (
 // A pool is a prefix of a scope whose addresses are leased one by one. If its source asks, the table claims it for nobody
 // in that source's name, so that an address between tenants does not take a wider range's name.
 //
-// Invariant: that claim has no since, so it ends no other lease, and no resync ends it. It prevails, so it is in no conflict.
+// Invariant: that claim has no since, so it ends no other lease, and no resync ends it. It is in no conflict: on a range
+// it prevails, and on a single address it stands behind every other lease.
 const poolWorkload, poolID = "(scope)", "scope" + leftOutSuffix
 
-func (p *scopePart) isPool() bool { return p.addr.IsRange() && !p.whole }
+func (t *Table) isPool(p scopePart) bool { return !p.whole && (p.addr.IsRange() || !t.BeforeTurns) }
 
 // poolClaim returns a revision that reserves a pool, or frees it, from when it counts.
 func poolClaim(a address.Address, source sourceID, reserved bool) record {
@@ -30,7 +31,7 @@ func poolClaim(a address.Address, source sourceID, reserved bool) record {
 func (t *Table) ReservePools(at Position, b *Batch, reserves bool, from hop.Time) {
 	source := b.Source
 	s := t.scopes[source]
-	if s == nil || !slices.ContainsFunc(s.parts, func(p scopePart) bool { return p.isPool() }) {
+	if s == nil || !slices.ContainsFunc(s.parts, t.isPool) {
 		return
 	}
 	if reserves {
@@ -39,7 +40,7 @@ func (t *Table) ReservePools(at Position, b *Batch, reserves bool, from hop.Time
 		t.mu.Unlock()
 	}
 	id := t.sources.lookup(source)
-	own := func(r record) bool { return r.source == id && !r.isPoolClaim() }
+	own := func(r record) bool { return r.source == id && r.addr.IsRange() && !r.isPoolClaim() }
 	stated := s.after(hop.Forever) // That also has the ranges by which events have widened it.
 	if b.Scope != nil && b.Stated.At != 0 && b.Stated.At != hop.Forever {
 		stated, _ = unpackScope(b.Scope) // Check has read it.
@@ -47,7 +48,7 @@ func (t *Table) ReservePools(at Position, b *Batch, reserves bool, from hop.Time
 	}
 	var claims []record
 	for _, p := range s.parts {
-		if !p.isPool() {
+		if !t.isPool(p) {
 			continue
 		}
 		reserved := reserves && p.leavesAt == hop.Forever && !stated.hasRangeAround(p.addr) &&
@@ -85,18 +86,25 @@ func (t *Table) FreeLeasedPools(at Position, since Extent) {
 
 // addPools weighs the claims on the pools that a batch adds to its source's scope.
 func (w *weighing) addPools() {
-	if w.batch.Scope == nil {
-		return
-	}
-	stated, _ := unpackScope(w.batch.Scope) // Check has read it.
-	old, network := w.table.scopes[w.batch.Source], w.table.networks.lookup(w.batch.Network)
-	for _, p := range stated.parts {
-		p.addr.Network *= network
-		if p.isPool() && (old == nil || !old.hasPart(p)) {
+	for _, p := range w.table.newParts(w.batch) {
+		if w.table.isPool(p) && (p.addr.IsRange() || w.batch.Stated.Reserves) {
 			r := poolClaim(p.addr, unknownSource, true)
 			w.addLease(&r, r.endingBytes())
 		}
 	}
+}
+
+// newParts returns those of a batch's scope that its source's lacks.
+func (t *Table) newParts(b *Batch) []scopePart {
+	if b.Scope == nil {
+		return nil
+	}
+	stated, _ := unpackScope(b.Scope) // Check has read it.
+	old, network := t.scopes[b.Source], t.networks.lookup(b.Network)
+	for i := range stated.parts {
+		stated.parts[i].addr.Network *= network
+	}
+	return slices.DeleteFunc(stated.parts, func(p scopePart) bool { return old != nil && old.hasPart(p) })
 }
 
 func (s *scope) hasPart(p scopePart) bool {

@@ -221,6 +221,8 @@ type Statement struct {
 	At hop.Time
 	// First says that the source has yet to report any progress. If it has no lease either, nothing has to leave.
 	First bool
+	// Reserves says that the request reserves its scope. Only Weigh reads it.
+	Reserves bool
 }
 
 // restate takes the scope that a batch states, if that counts.
@@ -307,7 +309,7 @@ func (t *Table) Narrow(source string, progress hop.Time) {
 	}
 }
 
-// ForgetScope is for a source that is forgotten, and is not passed over.
+// ForgetScope is for a source that is forgotten or retired, and is not passed over.
 func (t *Table) ForgetScope(source string) { delete(t.scopes, source) }
 
 func (t *Table) setScope(source string, s *scope) {

@@ -18,6 +18,8 @@ const (
 	nameBytes        = 24                         // With twice the name on top, since questions index it.
 	// poolBytesPerByte bounds the claims on pools by the size of their packed scope.
 	poolBytesPerByte = 20
+	// A prefix of a scope takes scopePartBytes, and at least leastPackedPart in a batch.
+	scopePartBytes, leastPackedPart = 64, 9
 )
 
 // A Weight is a number of bytes in memory. It follows from the log alone.
@@ -101,6 +103,32 @@ func (t *Table) Weight() Weight {
 func (t *Table) LastingOf(source string) int64 {
 	id := t.sources.lookup(source)
 	return t.routes.weights.bySource[id] + t.readiness.weights.bySource[id]
+}
+
+// ScopesWeight returns what all scopes take, which is no part of Weight. It is for the writer, as the next two are.
+func (t *Table) ScopesWeight() (all int64) {
+	for _, s := range t.scopes {
+		all += s.weight()
+	}
+	return all
+}
+
+// ScopeWeight returns a source's share of that.
+func (t *Table) ScopeWeight(source string) int64 { return t.scopes[source].weight() }
+
+func (s *scope) weight() int64 {
+	if s == nil {
+		return 0
+	}
+	return int64(len(s.parts)) * scopePartBytes
+}
+
+// WeighScope returns what the scope that a batch states would add.
+func (t *Table) WeighScope(b *Batch) int64 { return int64(len(t.newParts(b))) * scopePartBytes }
+
+// MostScopeWeight is no less than what WeighScope returns.
+func (b *Batch) MostScopeWeight() int64 {
+	return int64(len(b.Scope)) / leastPackedPart * scopePartBytes
 }
 
 // MostNeed is no less than the Need that Weigh returns.

@@ -68,7 +68,14 @@ type Claim struct {
 func (m *Map) Claims(network string, address netip.Addr, t time.Time) []Claim {
 	m.LeasesComplete()
 	address = address.Unmap()
+	var reserved []Claim
+	if m.lonePools != nil {
+		reserved = m.lonePools.Claims(network, address, t)
+	}
 	for _, bits := range m.prefixLengths {
+		if len(reserved) > 0 && bits < address.BitLen() {
+			break
+		}
 		prefix, err := address.Prefix(bits)
 		if err != nil {
 			continue // It is longer than an IPv4 address.
@@ -79,7 +86,7 @@ func (m *Map) Claims(network string, address netip.Addr, t time.Time) []Claim {
 			}
 		}
 	}
-	return nil
+	return reserved
 }
 
 func (m *Map) owner(scope api.Scope, address netip.Addr, t time.Time) party {

@@ -87,12 +87,14 @@ type Map struct {
 
 	leases        map[place]*history
 	prefixLengths []int // Those that any lease has, longest first.
-	routes        map[listener][]route
-	routeClaims   map[listener]revisions
-	roles         map[party]time.Time // When each service first had each middlebox role.
-	leasedRoles   map[party]time.Time // Those that an address gave, and no other region's route.
-	unready       map[string]bool     // The services that were said to have no ready workload at some time.
-	claimants     map[string]bool     // The sources that have opened an epoch.
+	// lonePools, unless nil, has the reservations of single addresses. They count only where the address has no lease of its own.
+	lonePools   *Map
+	routes      map[listener][]route
+	routeClaims map[listener]revisions
+	roles       map[party]time.Time // When each service first had each middlebox role.
+	leasedRoles map[party]time.Time // Those that an address gave, and no other region's route.
+	unready     map[string]bool     // The services that were said to have no ready workload at some time.
+	claimants   map[string]bool     // The sources that have opened an epoch.
 
 	leasesComplete  bool
 	waiting         []scopedFlow
@@ -219,7 +221,9 @@ func (m *Map) LeasesComplete() {
 	if m.leasesComplete {
 		return
 	}
-	m.leasesComplete = true
+	if m.leasesComplete = true; m.lonePools != nil {
+		m.lonePools.LeasesComplete()
+	}
 	for at, h := range m.leases {
 		h.complete()
 		m.noteClaimedRoles(h.revisions)

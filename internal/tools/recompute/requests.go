@@ -124,7 +124,14 @@ func (m *Map) reservePools(req *takenRequest, s *claimant) {
 		if at.network != "" {
 			in.Local = []netip.Prefix{at.prefix}
 		}
-		m.AddClaimFrom(req.Source+leftOut, in, api.Claim{Address: at.prefix, Workload: "(scope)", Service: api.Unattributed, Sure: sure}, later(from, req.SettledBefore))
+		to := m
+		if at.prefix.IsSingleIP() {
+			if m.lonePools == nil {
+				m.lonePools = New()
+			}
+			to = m.lonePools
+		}
+		to.AddClaimFrom(req.Source+leftOut, in, api.Claim{Address: at.prefix, Workload: "(scope)", Service: api.Unattributed, Sure: sure}, later(from, req.SettledBefore))
 	}
 	if s.pools == nil {
 		s.pools, s.whole = map[place]bool{}, map[place]bool{}
@@ -156,7 +163,7 @@ func (m *Map) reservePools(req *takenRequest, s *claimant) {
 		inRange := slices.ContainsFunc(req.Ranges, func(o netip.Prefix) bool {
 			return o.Bits() <= p.Bits() && o.Contains(p.Addr()) && placeOf(req.Scope, o).network == at.network
 		})
-		if inside(p, req.Prefixes) && !p.IsSingleIP() && !s.whole[at] && !inRange {
+		if inside(p, req.Prefixes) && !s.whole[at] && !inRange {
 			s.pools[at] = true
 			say(at, api.Period{From: time.Unix(0, 1)}, s.progress)
 		}

@@ -88,6 +88,7 @@ func TestBodiesOfEventsReserveTheirScopeOnlyIfTheyAsk(t *testing.T) {
 		reserved = `"scope": ["10.0.0.0/25", "10.0.0.128/25"], "scope_reserved": true`
 		own      = acquire + `"address": "10.0.0.0/24", "service": "own"}]`
 	)
+	lone := `"scope": ["` + claimedIP.String() + `/32"], "scope_reserved": true`
 	for _, c := range []struct {
 		bodies []string
 		want   string
@@ -99,6 +100,8 @@ func TestBodiesOfEventsReserveTheirScopeOnlyIfTheyAsk(t *testing.T) {
 		{[]string{reserved + `, "complete_before": "@01:00Z"`, `"scope": []`}, "corp"},
 		{[]string{reserved + `, "scope_ranges": ["10.0.0.0/16"]`}, "corp"},
 		{[]string{reserved, own}, "own"},
+		{[]string{lone}, api.Unattributed},
+		{[]string{lone, acquire + `"address": "` + claimedIP.String() + `", "service": "own"}]`}, "own"},
 	} {
 		text := `{"source": "ranges", ` + acquire + `"address": "10.0.0.0/8", "service": "corp"}]}`
 		for _, body := range c.bodies {
