@@ -225,6 +225,7 @@ func TestNothingBehindATenantOwnsTheRestartOfASenderOfClaims(t *testing.T) {
 		d.scenario = emptyCluster(t, 1002, "sched")
 		d.listClaims("static", 900, append(staticLines(1), far)...)
 		s, db := d.client.NewClaimSource("sched"), []api.Claim{claimed(100, 0, "db")}
+		s.SharesScope = true
 		s.SetLeaseScope(api.LeaseScope{Prefixes: prefixes("10.0.0.0/32", "10.0.0.1/32", "10.0.0.2/32")})
 		d.reportClaims(s, nil, db, 900)
 		d.Unlock()

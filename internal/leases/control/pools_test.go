@@ -118,7 +118,7 @@ func TestAProgramsScopeComesIntoForceWhateverItSendsFirst(t *testing.T) {
 func TestAPoolOfOneAddressHasItOnlyBetweenTenants(t *testing.T) {
 	release := leased(200, 0, "cart")
 	release.Kind = api.Release
-	claim := api.Claim{Address: prefixes("10.0.0.0/32")[0], Workload: "vm", Service: "db", Sure: api.Period{From: at(300), Until: at(400)}, Yields: api.YieldMeanwhile}
+	claim := api.Claim{Address: prefixes("10.0.0.0/32")[0], Workload: "db", Service: "db", Sure: api.Period{From: at(300), Until: at(400)}, Yields: api.YieldMeanwhile}
 	s := emptyCluster(t, 1000, "file", "sched", "vms")
 	s.sendOnly("file", officeRange(50))
 	s.send(api.LeaseRequest{Source: "sched", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.0/32"), Reserved: true}})
