@@ -102,6 +102,37 @@ func incidentsOf(records []outage.Ranked) (all []*incident) {
 	return all
 }
 
+// wholeIncidents returns those of a reading's records, with the records outside its range that are joined to them.
+//
+// Invariant: in one region, an incident is the same whatever part of it a range has.
+func (r *reading) wholeIncidents() []*incident {
+	q, records, taken := &r.question, slices.Clip(r.outages), map[*outage.Record]bool{}
+	inRange := func(since, until hop.Window) bool { return overlaps(since, until, q.From, q.To) }
+	for joined := 0; r.judgedBy != nil && joined < len(records); {
+		reaching, from := map[string][]*outage.Ranked{}, hop.Forever.Window()
+		for ; joined < len(records); joined++ {
+			if o := &records[joined]; o.Since < q.From || o.Until > q.To || o.Until == 0 && q.To.Start() < r.now {
+				reaching[o.Service], from = append(reaching[o.Service], o), min(from, o.Since)
+			}
+		}
+		if len(reaching) == 0 {
+			break
+		}
+		for _, record := range r.judgedBy.Select(from, hop.Forever.Window(), func(o *outage.Record) bool {
+			joins := !inRange(o.Since, o.Until) && slices.ContainsFunc(reaching[o.Service], func(own *outage.Ranked) bool {
+				return max(o.Since-own.Since, own.Since-o.Since) <= joinWithin && overlaps(o.Since, o.Until, own.Since, own.Until)
+			}) && !taken[o]
+			if joins {
+				taken[o] = true
+			}
+			return joins
+		}) {
+			records = append(records, r.withFacts(record))
+		}
+	}
+	return slices.DeleteFunc(incidentsOf(records), func(in *incident) bool { return len(taken) > 0 && !inRange(in.since, in.until) })
+}
+
 // sharesCalls reports whether the incident has a record of the same calls as o at the same time.
 func (in *incident) sharesCalls(o *outage.Ranked) bool {
 	return in.has(func(own *outage.Ranked) bool {

@@ -258,6 +258,11 @@ func (p *plan) asksOnward(o *outage.Record, v *outage.Victim) bool {
 	return slices.ContainsFunc(onwardOf(v), func(name string) bool { return p.asksCallee(o, name) })
 }
 
+// asksStop reports whether a victim's calls pass a middlebox that is asked about.
+func (p *plan) asksStop(o *outage.Record, v *outage.Victim) bool {
+	return slices.ContainsFunc(viaOf(v), func(name string) bool { return p.asksCallee(o, name) })
+}
+
 // asksCaller reports whether a victim is among the callers asked about.
 func (p *plan) asksCaller(v *outage.Victim) bool {
 	if p.fleet != nil && cmp.Or(p.fleet.callers.Region, v.Region) != v.Region {

@@ -141,6 +141,10 @@ func (r *reading) rejectedCalls(edges []shard.Edge, troubled map[shard.Pair]*tro
 				continue
 			case f.short > 0:
 				own.flows, own.failed = f.short, f.short
+			case !isShown(pair) && f.Outage != "": // Its counts are the outage's, and not the range's.
+				if f.RecentFailed+f.RecentErrors == 0 {
+					own.doubt = max(own.doubt, quiet)
+				}
 			case !isShown(pair):
 				own.flows, own.failed, own.requests = f.Failed, f.Failed, hop.Count{Flows: f.Errors, Failed: f.Errors}
 			}

@@ -134,7 +134,7 @@ func (d *drawing) unjudged(byRequests bool) iter.Seq[*suspect] {
 	}
 	return func(yield func(*suspect) bool) {
 		for s := range suspects {
-			if !stands(s.Count) && !stands(s.Recent) {
+			if !stands(s.Count) && !stands(s.Recent) || !byRequests && s.Failed <= d.released[s.Pair] {
 				continue
 			}
 			if until, was := ended(s); (!was || until != 0 && until <= d.question.Recent && isFailing(s.Recent)) && !yield(s) {

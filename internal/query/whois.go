@@ -43,6 +43,9 @@ func (e *Engine) Whois(asked Address, at time.Time, elsewhere ...api.NetworkHist
 		return nil, refusal
 	}
 	found.locate(&view.Regions, asked.IP, t)
+	if t >= view.ExpiredBefore() {
+		found.doubtUnrecorded(view, t+1)
+	}
 	a := &api.WhoisAnswer{Address: asked.IP, At: t.UTC(), Holder: found.main[0], Awaited: awaited(view)}
 	a.Settled = t < view.SettledBefore && !inDoubt(view, table, asked.IP, found.networks, t)
 	for _, n := range found.networks {
@@ -59,15 +62,6 @@ func (e *Engine) Whois(asked Address, at time.Time, elsewhere ...api.NetworkHist
 		for i := range a.Networks {
 			a.Networks[i] = forgotten(a.Networks[i])
 		}
-	}
-	if all := view.Watched(0, hop.Forever); len(all) > 0 && t < all[0].From && a.Reason == api.NeverLeased {
-		a.Reason = api.Unsure // Sources report no lease that ended before they began.
-		for i := range a.Networks {
-			if a.Networks[i].Reason == api.NeverLeased {
-				a.Networks[i].Reason = api.Unsure
-			}
-		}
-		found.warnings.add(api.WarnNotObserved, "The cluster's record begins at %s, so it may lack the leases of that time.", stamp(all[0].From))
 	}
 	found.warnings.ofHolders(view, t, t+1, found.networks)
 	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, t, t+1)...)
@@ -103,6 +97,7 @@ func (e *Engine) History(asked Address, r Range, elsewhere ...api.NetworkHistory
 		return nil, refusal
 	}
 	found.locate(&view.Regions, asked.IP, from)
+	found.doubtUnrecorded(view, to)
 	a.From, a.Holders, a.Networks = from.UTC(), found.main, found.networks
 	found.warnings.ofHolders(view, from, to, found.networks)
 	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, from, to)...)
@@ -115,6 +110,23 @@ type holders struct {
 	// main are those that a reader who knows of no networks is given.
 	main     []api.Holder
 	warnings warnings
+}
+
+// doubtUnrecorded is for a time that ends at to. Sources report no lease that ended before they began, so
+// nothing shows that an address had none before the cluster's record.
+func (found *holders) doubtUnrecorded(view *control.View, to hop.Time) {
+	watched := view.Watched(0, hop.Forever)
+	if len(watched) == 0 || to > watched[0].From || !slices.ContainsFunc(found.main, func(h api.Holder) bool { return h.Reason == api.NeverLeased }) {
+		return
+	}
+	for _, n := range append(slices.Clip(found.networks), api.NetworkHistory{Holders: found.main}) {
+		for i := range n.Holders {
+			if n.Holders[i].Reason == api.NeverLeased {
+				n.Holders[i].Reason = api.Unsure
+			}
+		}
+	}
+	found.warnings.add(api.WarnNotObserved, "The cluster's record begins at %s, so it may lack the leases of that time.", stamp(watched[0].From))
 }
 
 func findHolders(table *lease.Table, asked Address, from, to hop.Time, elsewhere []api.NetworkHistory) (holders, *api.Error) {
