@@ -20,6 +20,7 @@ type claim struct {
 	Sure     Span      `json:"sure,omitzero"`
 	Possible Span      `json:"possible,omitzero"`
 	Yields   api.Yield `json:"yields,omitempty"`
+	labelling
 }
 
 // A claimID counts a state's claims, from the time of the state's first round. So a state
@@ -45,7 +46,7 @@ func appendClaim(claims []claim, c claim) []claim {
 		return []claim{c}
 	}
 	switch last := &claims[len(claims)-1]; {
-	case last.Possible.Until != c.Possible.From || last.Yields != c.Yields:
+	case last.Possible.Until != c.Possible.From || last.Yields != c.Yields || last.labelling != c.labelling:
 		return append(claims, c)
 	case last.Sure.isEmpty():
 		last.Sure = c.Sure
@@ -77,20 +78,32 @@ func (b *state) revise(address netip.Prefix, first hop.Time) {
 			s := Span{at, near.next(at)}
 			claims, at = appendClaim(claims, near.claimOf(t, s)), s.Until
 		}
-		// The map replaces a claim by its ID, so any that are left over are retracted.
-		claims = append(claims, make([]claim, max(0, len(t.Claims)-len(claims), 1-len(claims)))...)
-		for i := range claims {
-			if i < len(t.Claims) {
-				claims[i].ID = t.Claims[i].ID
-			} else {
-				claims[i].ID = b.newID()
-			}
-		}
-		if !slices.Equal(claims, t.Claims) {
+		if claims = b.identify(claims, t.Claims); !slices.Equal(claims, t.Claims) {
 			t.Claims = claims
 			b.markUnsent(address)
 		}
 	}
+}
+
+// identify gives a tenancy's claims the IDs of its old ones. The map replaces a claim by its workload
+// and ID, so each takes one that was sent for the same workload, and any that are left over are retracted.
+func (b *state) identify(claims, old []claim) []claim {
+	if len(claims)+len(old) == 0 {
+		claims = append(claims, claim{})
+	}
+	old = slices.Clone(old)
+	for i := range claims {
+		if n := slices.IndexFunc(old, func(o claim) bool { return o.Either == claims[i].Either }); n >= 0 {
+			claims[i].ID = old[n].ID
+			old = slices.Delete(old, n, n+1)
+		} else {
+			claims[i].ID = b.newID()
+		}
+	}
+	for _, o := range old {
+		claims = append(claims, claim{ID: o.ID, labelling: labelling{Either: o.Either}})
+	}
+	return claims
 }
 
 func (b *state) markUnsent(address netip.Prefix) {
@@ -109,10 +122,14 @@ type view struct {
 func (v view) appendAddress(dst []api.Claim, address netip.Prefix, ts tenancies) []api.Claim {
 	for _, t := range ts {
 		for _, c := range t.Claims {
-			dst = append(dst, v.claim(api.Claim{
-				Address: address, Workload: t.Workload, Service: t.Service, Role: t.Role, Name: t.Name, Node: t.Node,
-				Zone: t.Tags.Value().Zone, Version: t.Tags.Value().Version,
-			}, c, t.Since))
+			tags := c.tagsOr(t.Tags).Value()
+			subject := api.Claim{
+				Address: address, Workload: t.Workload, Service: t.Service, Role: t.Role, Name: t.Name, Node: t.Node, Zone: tags.Zone, Version: tags.Version,
+			}
+			if c.Either {
+				subject.Workload, subject.Name = eitherWorkload, ""
+			}
+			dst = append(dst, v.claim(subject, c, t.Since))
 		}
 	}
 	return dst

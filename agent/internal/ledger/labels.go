@@ -6,14 +6,34 @@ import (
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
-// labelsOf returns the team and tier of each service that has a holder to go by. That is the newest, and one that runs if any does.
-func labelsOf(holders []*Holder) map[string]api.Labels {
-	newest := map[string]*Holder{}
+// A speaker is the holder whose labels a service has.
+type speaker struct {
+	workload string
+	// ranAt is the last time at which any of the service's holders was seen to run.
+	ranAt hop.Time
+}
+
+// setLabels takes the team and tier of each service that has a holder to go by. That is the newest, and one that runs if any does.
+//
+// Invariant: a holder that had finished while another ran never speaks again. After a restart, that goes for all that have finished long before.
+func (b *state) setLabels(holders []*Holder, known hop.Time) {
+	newest, speakers, ended := map[string]*Holder{}, map[string]speaker{}, b.Complete
+	if b.lost {
+		ended = b.Floor
+	}
 	runs := func(h *Holder) bool { return h.Finished == 0 && !h.Deleted }
 	for _, h := range holders {
 		if !h.Tags.Value().Speaks || h.Unsure || h.Service == api.Unattributed {
+			continue
+		}
+		last, spoke := b.speakers[h.Service]
+		if !spoke {
+			last.ranAt = ended
+		}
+		if speakers[h.Service] = last; h.Finished != 0 && h.Finished < last.ranAt && h.Workload != last.workload {
 			continue
 		}
 		other := newest[h.Service]
@@ -21,11 +41,14 @@ func labelsOf(holders []*Holder) map[string]api.Labels {
 			newest[h.Service] = h
 		}
 	}
-	labels := make(map[string]api.Labels, len(newest))
+	b.labels, b.speakers = make(map[string]api.Labels, len(newest)), speakers
 	for service, h := range newest {
-		labels[service] = h.Tags.Value().Service
+		ranAt := max(speakers[service].ranAt, h.Finished)
+		if h.Finished == 0 {
+			ranAt = known
+		}
+		b.labels[service], speakers[service] = h.Tags.Value().Service, speaker{h.Workload, ranAt}
 	}
-	return labels
 }
 
 // sendLabels tells the map of the labels that are new to the epoch. A service that has lost all its holders

@@ -20,7 +20,9 @@ func TestAServiceHasTheLabelsOfItsNewestRunningHolder(t *testing.T) {
 	}
 	for range holders {
 		holders = append(holders[1:], holders[0])
-		if got := labelsOf(holders); !maps.Equal(got, map[string]api.Labels{"cart": {Team: "new"}, "job": {Team: "batch"}}) {
+		b := newState()
+		b.setLabels(holders, 9)
+		if got := b.labels; !maps.Equal(got, map[string]api.Labels{"cart": {Team: "new"}, "job": {Team: "batch"}}) {
 			t.Errorf("the labels are %v", got)
 		}
 	}

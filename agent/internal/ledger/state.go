@@ -80,8 +80,9 @@ type state struct {
 	strays       []unseenRun
 	// probes are the last snapshot's, and those that were Unannounced then.
 	probes []api.ExpectedProbe
-	// labels, pools and unbounded are the last snapshot's.
+	// labels, speakers, pools and unbounded are the last snapshot's.
 	labels    map[string]api.Labels
+	speakers  map[string]speaker
 	pools     Pools
 	unbounded bool
 	scope     scopeCache

@@ -57,6 +57,9 @@ type tenancy struct {
 	// Shade is a time in which a stray may have had the address.
 	Shade Span `json:"shade,omitzero"`
 
+	// Former has, in order, the tags that it has had before those of now, as far as any claim may yet be revised.
+	Former []formerTags `json:"former,omitempty"`
+
 	Claims []claim `json:"claims,omitempty"`
 }
 
@@ -158,23 +161,27 @@ func (ts tenancies) owner(at hop.Time) *tenancy {
 func (ts tenancies) claimOf(t *tenancy, s Span) claim {
 	switch owner := ts.owner(s.From); {
 	case owner == t:
-		return claim{Sure: s, Possible: s, Yields: t.yields(s.From)}
+		return claim{Sure: s, Possible: s, Yields: t.yields(s.From), labelling: ts.labellingOf(t, s.From)}
 	case owner == nil && t.possible(s.From):
-		return claim{Possible: s, Yields: t.yields(s.From)}
+		return claim{Possible: s, Yields: t.yields(s.From), labelling: t.labellingAt(s.From)}
 	}
 	return claim{}
 }
 
 // contest reports whether a workload of another service may have held t's address at a time,
 // on grounds that are as good. Any are, for one that came as t's machine fell silent or later.
-// One that only may have arrived by then had not, if t ran on.
 func (ts tenancies) contest(t *tenancy, at hop.Time) bool {
-	ran := t.From.Add(Rounding) <= at && at <= t.Proven
 	return slices.ContainsFunc(ts, func(rival *tenancy) bool {
 		agrees := rival.Workload == t.Workload || rival.Owner == t.Owner || rival.hosts(t)
 		asGood := rival.Basis <= t.basis(at) || t.Unreachable && rival.Since > max(t.Since, t.Trusted.Add(-silentWithin))
-		return !agrees && asGood && rival.possible(at) && (!ran || at >= rival.From)
+		return !agrees && asGood && t.mayHaveLostTo(rival, at)
 	})
+}
+
+// mayHaveLostTo reports whether rival may have held t's address at a time. One that only may have arrived by then had not, if t ran on.
+func (t *tenancy) mayHaveLostTo(rival *tenancy, at hop.Time) bool {
+	ran := t.From.Add(Rounding) <= at && at <= t.Proven
+	return rival.possible(at) && (!ran || at >= rival.From)
 }
 
 // next returns the first time after at when a claim may change, or hop.Forever.
@@ -189,6 +196,9 @@ func (ts tenancies) next(at hop.Time) hop.Time {
 	}
 	for _, t := range ts {
 		consider(t.Earliest, t.From, t.Until, t.Latest, t.Trusted)
+		for _, f := range t.Former {
+			consider(f.Until)
+		}
 		if len(ts) > 1 || t.Shade.Until > at {
 			consider(t.Shade.From, t.Shade.Until)
 			consider(t.From.Add(Rounding), t.Proven+1)
