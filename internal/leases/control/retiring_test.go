@@ -193,3 +193,17 @@ func TestTheWordOfASourceThatWasRetiredBeforeTheUpgradeKeepsNoLease(t *testing.T
 	s.change(api.Retire, "twin")
 	s.wantHolders(s.now, "")
 }
+
+// An agent reserves its pools by claims of its own. This one was just heard, so it is not gone.
+func TestAnAgentsPoolsStayReservedUpToItsRetirement(t *testing.T) {
+	s := newScenario(t)
+	pool := api.Claim{Address: prefixes("10.0.0.0/30")[0], Workload: "pool", Service: api.Unattributed, Sure: api.Period{From: at(100)}}
+	s.sendOnly("file", officeRange(50))
+	s.listClaims("agent", 900, pool, claimed(100, 0, "cart"))
+	s.change(api.Retire, "agent")
+	s.wantHolders(899, "cart", "")
+	s.wantHolders(950, "", "", "", "", "office")
+	if s.wantHolders(s.now+1, "office", "office"); !s.noticed(LeasesUnwatched) {
+		t.Errorf("the notices are %v", s.Notices)
+	}
+}

@@ -61,6 +61,21 @@ func (t *Table) ReservePools(at Position, b *Batch, reserves bool, from hop.Time
 	t.addDoubts(at, claims, from)
 }
 
+// ProlongReservations keeps wider ranges off those that a source has claimed for nobody as a time begins, whatever becomes of its claims.
+func (t *Table) ProlongReservations(at Position, source string, from, until hop.Time) {
+	id := t.sources.lookup(source)
+	var doubts []record
+	for r := range t.recordsSince(Extent{}) {
+		if r.source != id || r.party != 0 || !r.addr.IsRange() || !r.is(isClaim) {
+			continue
+		}
+		if last, c := t.store.newestRevision(&r); last.ref == r.ref && c.Sure.has(from) {
+			doubts = append(doubts, doubtOf(r.addr, lostWorkload, terms{Possible: c.Sure.within(from, until)}))
+		}
+	}
+	t.addDoubts(at, doubts, from)
+}
+
 func (s *scope) hasRangeAround(a address.Address) (found bool) {
 	s.around(a, func(p *scopePart) { found = found || p.whole })
 	return found
