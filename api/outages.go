@@ -13,10 +13,11 @@ import (
 // A range only selects outages. It never changes their times, victims or counts.
 type OutagesAnswer struct {
 	Coverage
-	// Outages has those that go on first, with roots before the rest, and then the latest. Total counts them before the limit.
+	// Outages has those that go on first, with roots before the rest, then the worse, and then the latest. Total counts them before the limit.
 	Outages []Outage `json:"outages"`
 	Total   int      `json:"total"`
-	// Withdrawn means that the id was of an outage which late leases have shown to be none.
+	// Withdrawn means that the cluster has judged the id's service at that time, and has no such outage. If
+	// the id is this cluster's, late leases have shown it to be none.
 	Withdrawn bool `json:"withdrawn,omitempty"`
 	// ConnectionsOnly says that no access log shows any call, so that errors and slowness are not seen.
 	ConnectionsOnly bool `json:"connections_only"`
@@ -76,6 +77,9 @@ type Outage struct {
 	Calls      int64 `json:"calls"`
 	Failed     int64 `json:"failed"`
 	ByRequests bool  `json:"by_requests,omitempty"`
+	// RecentCalls and RecentFailed are those of its latest stretch, while it goes on.
+	RecentCalls  int64 `json:"recent_calls,omitempty"`
+	RecentFailed int64 `json:"recent_failed,omitempty"`
 	// UnwatchedSince is set while it goes on and the probes or logs that showed it are missing.
 	UnwatchedSince time.Time `json:"unwatched_since,omitzero"`
 	// NotSeenToRecover means that it ended because its calls or their sources went away.

@@ -34,6 +34,9 @@ type incident struct {
 	twin int
 	// unsure means that a record which ended just before it may yet turn out to overlap it.
 	unsure bool
+	// lately has the recent counts of its leading kind, once it is measured.
+	lately   outage.Count
+	measured bool
 }
 
 func (in *incident) service() string { return in.records[0].Service }

@@ -43,7 +43,8 @@ func (e *Engine) Outages(f OutageFilter, done func(*api.OutagesAnswer, *api.Erro
 		} else if in := old.successor(f.ID, all); in != nil {
 			picked = append(picked, in)
 		} else {
-			a.Withdrawn = !a.Stale && !r.clipped && old.since <= r.now.Window()
+			_, known := r.idOf(old.service)
+			a.Withdrawn = !a.Stale && !r.clipped && old.since <= r.now.Window() && (known || r.fleet != nil)
 		}
 		slices.SortStableFunc(picked, compareIncidents)
 		a.Outages, a.Total = []api.Outage{}, len(picked)
@@ -165,7 +166,33 @@ func compareIncidents(a, b *incident) int {
 	if a.until != 0 || b.until != 0 {
 		return cmp.Or(collapse.CompareFlags(a.until != 0, b.until != 0), cmp.Compare(b.since, a.since))
 	}
-	return cmp.Or(collapse.CompareFlags(b.root(), a.root()), collapse.CompareFlags(b.critical(), a.critical()), cmp.Compare(b.since, a.since))
+	return cmp.Or(collapse.CompareFlags(b.root(), a.root()), collapse.CompareFlags(b.critical(), a.critical()),
+		cmp.Compare(b.quartersFailing(), a.quartersFailing()), cmp.Compare(b.since, a.since))
+}
+
+// recent returns the counts of the latest stretch of an incident's records of one kind that go on.
+func (in *incident) recent(kind outage.Kind) (sum outage.Count) {
+	for _, o := range in.records {
+		if o.Kind != kind || o.Until != 0 {
+			continue
+		}
+		sum.Calls += o.Recent
+		for i := range o.Victims {
+			if v := &o.Victims[i]; v.Until == 0 && !v.Behind {
+				sum.Bad += v.Recent.Bad
+			}
+		}
+	}
+	return outage.Count{Calls: max(sum.Calls, sum.Bad), Bad: sum.Bad}
+}
+
+// quartersFailing is coarse, so that outages of about the same share keep their order.
+func (in *incident) quartersFailing() int64 {
+	if !in.measured {
+		kind, _ := in.lead()
+		in.lately, in.measured = in.recent(kind), true
+	}
+	return min(4*in.lately.Bad/max(in.lately.Calls, 1), 3)
 }
 
 var (
@@ -186,6 +213,8 @@ func (r *reading) outlineOutage(in *incident) api.Outage {
 		Calls: sum.Calls, Failed: sum.Bad, ByRequests: kind == outage.Errors || kind == outage.Slow,
 		ClosedPort: kind == outage.ClosedPort, Excuse: excuses[in.records[0].Excuse], Cause: in.cause(kind),
 	}
+	recent := in.recent(kind)
+	o.RecentCalls, o.RecentFailed = recent.Calls, recent.Bad
 	var unwatched hop.Window
 	watched := false
 	for _, record := range in.records {

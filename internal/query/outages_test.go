@@ -263,3 +263,24 @@ func TestAnAnswerSaysWhichOfItsCalleesWereSummedOrMetABug(t *testing.T) {
 	want(t, []string{about("checkout", time.Hour), about("checkout", time.Minute), about("cart", time.Hour), about("cart", 3*time.Hour)}, "[false true false false false false false true]")
 	want(t, []string{says(outagesOf(t, engineOf(n), lasting(time.Hour)).Coverage), says(outagesOf(t, engineOf(n), lasting(3*time.Hour)).Coverage)}, "[false true true true]")
 }
+
+func TestADeadServiceComesBeforeLaterAndMilderOutages(t *testing.T) {
+	n := newShop()
+	dead, mild := recorded("checkout", outage.FailedFlows, 900, 0, "cart"), recorded("search", outage.FailedFlows, 100, 0, "web")
+	dead.Calls, dead.Victims[0].Calls = 1000, 1000 // It began mildly.
+	mild.Victims[0].Recent.Bad = 20
+	n.Records = []outage.Record{dead, mild}
+	var rows []string
+	for _, o := range outagesOf(t, engineOf(n), OutageFilter{}).Outages {
+		rows = append(rows, fmt.Sprint(o.Service, " ", o.Severity, " ", o.RecentFailed, "/", o.RecentCalls))
+	}
+	want(t, rows, "[checkout critical 100/100 search critical 20/100]")
+}
+
+func TestAnIDThatIsCutShortIsNotSaidToBeWithdrawn(t *testing.T) {
+	n := newShop()
+	n.Records = []outage.Record{recorded("checkout", outage.FailedFlows, 90, 0, "cart")}
+	id := outagesOf(t, engineOf(n), OutageFilter{}).Outages[0].ID
+	a := outagesOf(t, engineOf(n), OutageFilter{ID: id[:len(id)-3]})
+	want(t, []any{a.Total, a.Withdrawn}, "[0 false]")
+}

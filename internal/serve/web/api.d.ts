@@ -61,7 +61,7 @@ declare namespace api {
   interface HopsAnswer extends Coverage { total: number; flows: number; hops: Hop[] }
 
   interface Service { name: string; role: string }
-  interface ServicesAnswer { total: number; services: Service[]; suggestions: string[] }
+  interface ServicesAnswer { warnings: Warning[]; total: number; services: Service[]; suggestions: string[] }
 
   interface Point extends Logged { start: string; end: string; state: WindowState; flows: number; failed: number; watched_seconds: number }
   interface Series { caller: string; callee: string; flows: number[]; failed: number[]; requests?: number[]; errors?: number[] }
@@ -87,7 +87,7 @@ declare namespace api {
   interface Outage extends Cause {
     id: string; service: string; kind: "failing" | "unrelayed" | "slow"; since: string; until?: string; state: "provisional" | "final";
     severity: "critical" | "warning"; root: boolean; pages: boolean; caused_by?: string[]; regions: string[];
-    calls: number; failed: number; by_requests?: boolean; unwatched_since?: string; not_seen_to_recover?: boolean;
+    calls: number; failed: number; recent_calls?: number; recent_failed?: number; by_requests?: boolean; unwatched_since?: string; not_seen_to_recover?: boolean;
     or_root?: string[]; may_be_root?: boolean; released?: boolean; unready?: boolean; closed_port?: boolean; excuse?: Excuse; coarse?: boolean; victims: Victim[]; total_victims: number;
   }
   interface OutagesAnswer extends Coverage { outages: Outage[]; total: number; withdrawn?: boolean; connections_only: boolean }

@@ -19,6 +19,13 @@ func TestOutagesHavePages(t *testing.T) {
 		{"an outage that has ended is still told", endedOutageIsTold},
 		{"a caller behind two proxies is one victim", oneVictimByTwoPaths},
 		{"no late lease can undo a final change", finalChangeIsOnlyChance},
+		{"a pinned first page is about its own time", pinnedFirstPage},
+		{"the first page has the share that fails now", firstPageHasPresentShare},
+		{"an outage's page is about that outage", outagePageKeepsToItsTime},
+		{"a share by the hour says so", hourlyShareIsNamed},
+		{"a filter is never unseen", filtersAreNamed},
+		{"a region that is cut off hides nothing in silence", cutOffRegionIsNamed},
+		{"an answer that can't be renewed is no all-clear", oldAnswerIsNoAllClear},
 		// These two change what is failing and what is final.
 		{"an old link leads somewhere", oldLinkLeadsSomewhere},
 		{"a stopped probe is named", stoppedProbeIsNamed},
@@ -139,7 +146,7 @@ func oldLinkLeadsSomewhere(s scene) {
 	page.WantText("main", "This is the one that took its place")
 	page.WantText(".figures", s.ago(-10*time.Second))
 	s.sendLeases(lease(10*time.Second+time.Millisecond, "intruder-2", "intruder"))
-	page.WantAll("h1", "This outage was withdrawn")
+	page.WantAll("h1", "This cluster has no such outage")
 	page.Click("#onward .name")
 	page.WantRows("confirmed-callers", "cron")
 

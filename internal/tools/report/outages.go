@@ -19,7 +19,7 @@ func (p *Page) Outages(service string, a *api.OutagesAnswer, detailed bool) {
 	p.open(title, a.Coverage, nil)
 	p.seen(a.ConnectionsOnly)
 	if a.Withdrawn {
-		p.heading(plain, "That outage was withdrawn: late leases showed that its failures were not this service's.")
+		p.heading(plain, "That outage was withdrawn, as late leases showed that its failures were not this service's, or it is another cluster's.")
 	} else if a.Total == 0 {
 		p.nothing("outages", a.Coverage)
 	}

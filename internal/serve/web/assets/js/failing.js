@@ -183,9 +183,12 @@ function shared(side, answer, figures) {
   };
 }
 
+/** Old time is kept only by the hour. @param {Answer} answer */
+const endsByTheHour = ({ windows }) => windows.slice(-1).some((w) => Date.parse(w.end) - Date.parse(w.start) >= 3_600_000);
+
 /** @param {Answer} answer @returns {Column<api.Failing>} */
 const recentShare = (answer) => ({
-  title: pastEnd(answer) ? "30 s before" : "Last 30 s", kind: "number now",
+  title: endsByTheHour(answer) ? "In that hour" : (pastEnd(answer) ? "30 s before" : "Last 30 s"), kind: "number now",
   cell: (f) => f.ongoing && f.recent_flows > 0 && h("span", { title: `${tally(f.recent_failed, f.recent_flows, f.by_requests)}; ${tally(f.failed, f.flows, f.by_requests)} in all` }, percent(f.recent_failed, f.recent_flows)),
 });
 

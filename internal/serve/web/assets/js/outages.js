@@ -4,7 +4,7 @@ import { h } from "./dom.js";
 import { clock, count, duration, percent } from "./format.js";
 import { breakable, hideButton, nothing, serviceLink } from "./parts.js";
 import { link, range, route } from "./route.js";
-import { ask, slow } from "./store.js";
+import { ask, isOutdated, slow } from "./store.js";
 import { rowLimit, table } from "./table.js";
 
 const namesShown = 3;
@@ -17,6 +17,9 @@ export const outageHref = (o) => link({ outage: o.id, service: o.service });
 /** @param {api.Outage} o */
 export const isRed = (o) => !o.until && o.severity === "critical";
 
+/** Reports whether an outage went on as the range ends. @param {api.Outage} o */
+const goesOn = (o) => !o.until || (route.to !== null && Date.parse(o.until) >= route.to);
+
 /** @param {api.Outage} o */
 export const lasted = (o) => duration((Date.parse(o.until ?? o.since) - Date.parse(o.since)) / 1000);
 
@@ -26,6 +29,9 @@ export const isExpected = (o) =>
 
 /** @param {api.Outage} o */
 export const failedShare = (o) => (o.kind === "unrelayed" ? "not relayed" : percent(o.failed, o.calls));
+
+/** A live page has the share that fails now. @param {api.Outage} o */
+const presentShare = (o) => (route.to === null && o.recent_calls && o.kind !== "unrelayed" ? percent(o.recent_failed ?? 0, o.recent_calls) : failedShare(o));
 
 /** @param {api.Place} place */
 export const placeName = ({ node, zone, region }) => [node && `node ${node}`, zone && `zone ${zone}`, region && `region ${region}`].filter(Boolean).join(" in ");
@@ -57,7 +63,7 @@ export function outageTable(spec) {
     ...spec, key: (o) => o.id, service: (o) => o.service,
     columns: [
       { title: "Service", kind: "subject", cell: subject },
-      { title: "Failed", kind: "number wide minor", cell: failedShare },
+      { title: "Failed", kind: "number", cell: presentShare },
       { title: "Since", kind: "since", cell: (o) => clock(o.since) },
       ...ended,
       { title: "", kind: "actions", cell: (o) => hideButton(o.service) },
@@ -73,17 +79,18 @@ export const askOutages = () => ask("outages", { ...range(), limit: rowLimit() }
 
 /** @param {api.OutagesAnswer} answer */
 export function fleetOutages(answer) {
-  const ongoing = answer.outages.filter((o) => !o.until);
+  const ongoing = answer.outages.filter(goesOn);
   const recent = askRecent({ limit: rowLimit() });
   // The range's answer is the fresher of the two.
   const earlier = recent?.outages.filter((o) => o.until && !answer.outages.some(({ id }) => id === o.id)) ?? [];
-  const ended = [...answer.outages.filter((o) => o.until), ...earlier];
+  const ended = [...answer.outages.filter((o) => !goesOn(o)), ...earlier];
   const unlisted = Math.max(answer.total - answer.outages.length, recent ? recent.total - recent.outages.length : 0);
-  const cutOff = answer.warnings.some((w) => w.code === "stale");
-  const [red, lesser] = [ongoing.filter(isRed), ongoing.filter((o) => !isRed(o))];
+  const cutOff = isOutdated(answer) || answer.warnings.some((w) => w.code === "stale");
+  const when = route.to === null ? "now" : `at ${clock(route.to)}`;
+  const [red, lesser] = [ongoing.filter((o) => o.severity === "critical"), ongoing.filter((o) => o.severity !== "critical")];
   return h("section.panel.roots", {},
     answer.total === 0 && nothing("outages", answer, true),
-    outageTable({ id: "failing-roots", title: cutOff ? "Failing when last seen" : "Failing now", note: "look here first", alarming: true, rows: red.filter((o) => o.root) }),
+    outageTable({ id: "failing-roots", title: cutOff ? "Failing when last seen" : `Failing ${when}`, note: "look here first", alarming: true, rows: red.filter((o) => o.root) }),
     outageTable({ id: "failing-others", title: "Also failing", note: "another outage explains these", first: 6, rows: red.filter((o) => !o.root) }),
     outageTable({ id: "failing-lesser", title: "Some calls fail", note: "these page nobody", first: 4, rows: lesser }),
     outageTable({ id: "outages-ended", title: "Ended", note: route.to === null && `in the last ${duration(Math.max(route.seconds, recentSeconds))}`, first: 6, rows: ended }),

@@ -4,6 +4,7 @@ import { addressesIn } from "./addresses.js";
 import { h } from "./dom.js";
 import { clock, percent, rate, unattributed } from "./format.js";
 import { adjust, link, route } from "./route.js";
+import { isOutdated } from "./store.js";
 import { isRoutine, warningLine } from "./warnings.js";
 
 /** @import {Child} from "./dom.js" */
@@ -125,15 +126,23 @@ export const waiting = () => h("p.empty.waiting", {}, "No answer yet…");
  * @param {boolean} [usual] Such a list is often empty, so only a fault is worth an alarm.
  */
 export function nothing(what, answer, usual) {
-  const doubt = answer.warnings.length > 0 || answer.stale || answer.partial;
-  if (!doubt) return h("p.empty", {}, `No ${what} in this range.`);
-  if (usual && !answer.stale && !answer.partial && answer.warnings.every(isRoutine)) {
-    return h("p.empty", {}, `No ${what} so far. A late lease may still change that for the newest calls.`);
+  const lacking = answer.stale || answer.partial || isOutdated(answer);
+  const none = `No ${what}${narrowing()}`;
+  if (!lacking && answer.warnings.length === 0) return h("p.empty", {}, `${none} in this range.`);
+  if (usual && !lacking && answer.warnings.every(isRoutine)) {
+    return h("p.empty", {}, `${none} so far. A late lease may still change that for the newest calls.`);
   }
   return [
     answer.warnings.filter(isRoutine).map(warningLine),
-    h("p.empty", {}, h("strong.caveat", {}, "Not an all-clear. "), `No ${what} found, but the warnings above may hide some.`),
+    h("p.empty", {}, h("strong.caveat", {}, "Not an all-clear. "), `${none} found, but the warnings above may hide some.`),
   ];
+}
+
+/** Names the filters that the page's lists are under. The first page has no choice of regions. */
+function narrowing() {
+  const regions = route.service || route.caller ? [route.caller_region && `from ${route.caller_region}`, route.callee_region && `to ${route.callee_region}`] : [];
+  const filters = [route.team && `team ${route.team}`, route.tier && `tier ${route.tier}`, ...regions].filter(Boolean);
+  return filters.length > 0 ? ` (only ${filters.join(", ")})` : "";
 }
 
 /** @param {string} label @param {Child} value @param {Child} [detail] */

@@ -75,17 +75,18 @@ function find(query) {
     const failure = failureOf("search");
     return failure ? { matches: addresses, footer: `The search failed: ${failure}`, refused: true } : undefined;
   }
+  const lacking = answer.warnings.find((warning) => warning.code === "partial")?.message ?? "";
   if (answer.total > 0) {
     const more = answer.total - answer.services.length;
     const services = answer.services.map((s) => serviceMatch(s.name, s.role === "service" ? "" : s.role));
     return {
       matches: [...services, ...namespaceMatch(query, answer.services.map((s) => s.name)), ...addresses],
-      footer: more > 0 ? `${count(more)} more; keep typing` : "",
+      footer: [more > 0 && `${count(more)} more; keep typing`, lacking].filter(Boolean).join(". "),
     };
   }
   if (addresses.length > 0) return pasted;
   if (looksLikeAddress(query)) return { matches: [], footer: "That is not a valid IP address.", refused: true };
-  return { matches: answer.suggestions.map((name) => serviceMatch(name, "did you mean this?")), footer: "No service has that in its name." };
+  return { matches: answer.suggestions.map((name) => serviceMatch(name, "did you mean this?")), footer: lacking || "No service has that in its name." };
 }
 
 /** @param {string} href */

@@ -133,6 +133,9 @@ function isOverdue(slot) {
   return performance.now() - slot.answeredAt > restOf(slot) + wait + grace;
 }
 
+/** Reports whether an answer on show should have been replaced by now. @param {object} answer */
+export const isOutdated = (answer) => [...slots.values()].some((slot) => slot.answer === answer && (slot.error || (!paused && isOverdue(slot))));
+
 /** @param {Slot} slot */
 async function load(slot) {
   const [{ url }, began] = [slot, performance.now()];

@@ -6,9 +6,11 @@ import { h } from "../dom.js";
 import { failureNote, unloggedNote } from "../failing.js";
 import { clock, count, isSet, reasons, several, span, workload } from "../format.js";
 import { addressLink, badge, chain, parkedNote, serviceLink, stateOf, waiting } from "../parts.js";
+import { regionPickers } from "../regions.js";
 import { range } from "../route.js";
 import { ask, slow } from "../store.js";
 import { rowLimit, table } from "../table.js";
+import { clusterStatus } from "../time.js";
 import { timeline } from "../timeline.js";
 import { breakdown, chosenBy } from "./breakdown.js";
 import { verdict } from "./verdict.js";
@@ -23,7 +25,7 @@ export function explainView(caller, callee) {
     title: `${caller} → ${callee}`,
     ranged: true,
     body: [
-      h("div.heading", {}, h("h1", {}, chain([serviceLink(caller), serviceLink(callee)]))),
+      h("div.heading", {}, h("h1", {}, chain([serviceLink(caller), serviceLink(callee)])), regionPickers(clusterStatus())),
       answer && verdict(caller, callee, answer),
       timeline("on this edge", { caller, callee }),
       answer?.hint && witnesses(answer.hint.addresses),

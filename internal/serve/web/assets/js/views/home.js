@@ -26,7 +26,7 @@ export function noteVisit(service) {
 
 /** @returns {View} */
 export function homeView() {
-  ask("status", {}); // For its warnings.
+  const least = ask("status", {})?.regions ? "At least " : ""; // Regions have services in common. The page also needs its warnings.
   const known = ask("services", { limit: 1 }, { every: slow, aside: "count of services" });
   const [names, answer] = [recent(), askOutages()];
   const worst = answer?.outages.find(isRed);
@@ -37,7 +37,7 @@ export function homeView() {
     body: h("div.door", { class: answer?.total ? "outage" : undefined },
       h("h1", {}, "Who calls…"),
       searchBox(),
-      h("p.hint", {}, known && (known.total > 0 ? `${several(known.total, "service")} on the map` : "No lease has named a service yet.")),
+      h("p.hint", {}, known && (known.total > 0 ? `${least}${several(known.total, "service")} on the map` : "No lease has named a service yet.")),
       names.length > 0 && h("p.chips", {}, h("span.note", {}, "Recent"), names.map(serviceLink)),
       teamFilter(),
       answer && fleetOutages(answer),

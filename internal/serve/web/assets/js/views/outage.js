@@ -36,6 +36,7 @@ export function outageView(id) {
   const answer = ask("outages", { id, limit: rowLimit() });
   const o = answer?.outages[0];
   if (!o) return { title: "Outage", body: [answer ? missing(answer) : waiting(), elsewhere()] };
+  if (!o.until) ask("status", {}); // Its warnings say if the counts have stopped coming. The outage's own are about its start.
   const title = `${o.until ? "was" : "is"} ${o.kind === "slow" ? "slow" : "failing"}`;
   const others = related(o);
   return {
@@ -48,10 +49,10 @@ export function outageView(id) {
       cause(o, others),
       place(o), facts(o),
       h("section.panel", {}, paths(o), victims(o),
-        outageTable({ id: "outage-sharers", title: "Same place", note: "these began with it", first: 8, rows: others.filter((other) => sharePlace(o, other)) }),
-        outageTable({ id: "outage-effects", title: "It explains", note: "the outages of its victims", rows: others.filter((other) => other.caused_by?.includes(o.service)) })),
+        outageTable({ id: "outage-sharers", title: "Same place", note: "these began with it", first: 8, rows: others.filter((other) => sharePlace(o, other) && overlap(o, other)) }),
+        outageTable({ id: "outage-effects", title: "It explains", note: "the outages of its victims", rows: others.filter((other) => other.caused_by?.includes(o.service) && overlap(o, other)) })),
       h("p.chips", { id: "onward" }, h("span.note", {}, "On the map at that time"), h("a", { href: mapHref(o, { service: o.service }) }, "Who calls it"),
-        h("a", { href: mapHref(o, { service: o.service, view: "changes" }) }, "What changed"), h("a", { href: mapHref(o, { service: o.service, view: "blast" }) }, "What else breaks")),
+        h("a", { href: changesHref(o) }, "What changed"), h("a", { href: mapHref(o, { service: o.service, view: "blast" }) }, "What else breaks")),
     ],
   };
 }
@@ -60,7 +61,8 @@ export function outageView(id) {
 function missing(answer) {
   if (answer.stale || answer.partial) return [h("h1", {}, "This outage can't be read now"), line("not an all-clear", "The warnings above say why. It may still go on.", true)];
   return answer.withdrawn
-    ? [h("h1", {}, "This outage was withdrawn"), line("withdrawn", "Late leases or flows showed that it was none, as when the calls were to an address that had changed hands.")]
+    ? [h("h1", {}, "This cluster has no such outage"),
+      line("withdrawn", "Late leases or flows showed that it was none, as when its address had changed hands. Or the link is another cluster's.")]
     : [h("h1", {}, "This outage is not on record"), line("not found", "It may be older than the history that is kept, or be another cluster's.")];
 }
 
@@ -76,11 +78,22 @@ function mapHref(o, place) {
   return link({ ...place, to, seconds: to === null ? 300 : Math.ceil((to - Date.parse(o.since) + minute) / 1000) });
 }
 
+/** Returns the address that compares an outage's first minutes with those before it. @param {api.Outage} o */
+function changesHref(o) {
+  const since = Date.parse(o.since);
+  const to = Math.min(since + 5 * minute, o.until ? Date.parse(o.until) : Math.floor(clusterClock() / 10_000) * 10_000);
+  const seconds = Math.max((to - since) / 1000, 10);
+  return link({ service: o.service, view: "changes", to: since + 1000 * seconds, seconds });
+}
+
 /** Returns the other outages of its time. @param {api.Outage} o */
 function related(o) {
   const during = o.until ? { from: iso(Date.parse(o.since) - causeLead), to: o.until } : { since: "10s" };
   return ask("outages", { ...during, limit: rowLimit() }, { every: o.until ? slow : undefined, aside: "related outages" })?.outages.filter(({ id }) => id !== o.id) ?? [];
 }
+
+/** @param {api.Outage} o @param {api.Outage} other */
+const overlap = (o, other) => [[o, other], [other, o]].every(([a, b]) => !a.until || Date.parse(a.until) > Date.parse(b.since));
 
 /** @param {api.Outage} o */
 function figures(o) {
@@ -90,7 +103,7 @@ function figures(o) {
     figure("Began", big(clock(o.since)), o.coarse ? "UTC, to the hour" : "UTC"),
     o.until ? figure("Ended", big(clock(o.until)), `after ${lasted(o)}`) : figure("Goes on", big(duration((clusterClock() - Date.parse(o.since)) / 1000)), "so far"),
     figure(o.kind === "slow" ? "Slow" : "Failed", big(failedShare(o)), o.kind !== "unrelayed" && `${count(o.failed)} of its ${calls} in that time`),
-    figure("Victims, by path", big(count(o.total_victims)), o.state === "final" ? "final: this never changes" : "late leases may still change this"),
+    figure("Victims, by path", big(count(o.total_victims)), o.state === "final" ? "final: its times and victims stay" : "late leases may still change this"),
   ];
 }
 

@@ -3,7 +3,7 @@
 import { h } from "../dom.js";
 import { clock, count, duration, isSet, percent, several } from "../format.js";
 import { figure, waiting } from "../parts.js";
-import { ask } from "../store.js";
+import { ask, isOutdated } from "../store.js";
 import { table } from "../table.js";
 
 /** @import {Child} from "../dom.js" */
@@ -12,6 +12,7 @@ import { table } from "../table.js";
 /** @returns {View} */
 export function statusView() {
   const status = ask("status", {});
+  if (status && isOutdated(status)) return { title: "Cluster", body: h("div.heading", {}, h("h1", {}, "The cluster's state is not known")) };
   return { title: "Cluster", body: status ? report(status) : waiting() };
 }
 
