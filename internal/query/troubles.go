@@ -141,12 +141,8 @@ func (r *reading) rejectedCalls(edges []shard.Edge, troubled map[shard.Pair]*tro
 				continue
 			case f.short > 0:
 				own.flows, own.failed = f.short, f.short
-			case !isShown(pair) && f.Outage != "": // Its counts are the outage's, and not the range's.
-				if f.RecentFailed+f.RecentErrors == 0 {
-					own.doubt = max(own.doubt, quiet)
-				}
 			case !isShown(pair):
-				own.flows, own.failed, own.requests = f.Failed, f.Failed, hop.Count{Flows: f.Errors, Failed: f.Errors}
+				own = f.callWithNoEdge(own)
 			}
 			add(f.Caller, service, own, f.Callee)
 		}
@@ -155,6 +151,19 @@ func (r *reading) rejectedCalls(edges []shard.Edge, troubled map[shard.Pair]*tro
 		add(u.Caller, u.Callee, call{doubt: possible}, u.Behind)
 	}
 	return calls
+}
+
+// callWithNoEdge completes the call of a row that no edge to its service shows.
+//
+// Invariant: a radius has only the range's counts, so none of a row in an outage.
+func (f *failure) callWithNoEdge(c call) call {
+	switch {
+	case f.Outage == "":
+		c.flows, c.failed, c.requests = f.Failed, f.Failed, hop.Count{Flows: f.Errors, Failed: f.Errors}
+	case !f.Front && f.RecentFailed+f.RecentErrors == 0:
+		c.doubt = max(c.doubt, quiet)
+	}
+	return c
 }
 
 func (b *blast) describeTrouble(d *api.Dependent, t *trouble) {

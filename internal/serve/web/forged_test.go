@@ -21,9 +21,9 @@ func openForged[Answer any](s scene, query, path string, change func(*Answer, ur
 			return
 		}
 		r.Header.Del("Accept-Encoding")
-		real, answer := httptest.NewRecorder(), new(Answer)
-		if node.ServeHTTP(real, r); real.Code != http.StatusOK || json.Unmarshal(real.Body.Bytes(), answer) != nil {
-			refuse(w, api.CodeOverloaded, real.Body.String())
+		sent, answer := httptest.NewRecorder(), new(Answer)
+		if node.ServeHTTP(sent, r); sent.Code != http.StatusOK || json.Unmarshal(sent.Body.Bytes(), answer) != nil {
+			refuse(w, api.CodeOverloaded, sent.Body.String())
 			return
 		}
 		change(answer, r.URL.Query())
