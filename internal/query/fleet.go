@@ -105,6 +105,7 @@ func (e *Engine) graphsOf(p *plan) *recent[graph] {
 	defer f.mu.Unlock()
 	if f.graphs[f.only] == nil {
 		f.graphs[f.only] = newRecent[graph](maxRecentGraphs, e.cfg.Resume)
+		f.graphs[f.only].spacesReadings = true // Every node of every region would otherwise read it without a pause.
 	}
 	return f.graphs[f.only]
 }
@@ -338,10 +339,17 @@ func (p *plan) widen(replies []reply) bool {
 }
 
 // prefetchGraph begins to read the fleet's whole graph, so that a question which will need it takes no further round.
-func (e *Engine) prefetchGraph(p plan) {
-	if p.fleet != nil {
-		e.cfg.Resume(func() { e.readGraph(p.about(shard.Any), func(graph) {}) })
+// It refuses the question while the node is busy, and has just read the graph at great cost.
+func (e *Engine) prefetchGraph(p plan) *api.Error {
+	if p.fleet == nil {
+		return nil
 	}
+	p = p.about(shard.Any)
+	if now, _ := e.now(); e.graphsOf(&p).isOutOfReach(p.budget, p.question, now) {
+		return api.Errorf(api.CodeOverloaded, "this node is too busy to read the whole fleet's graph again so soon; ask again, or ask another node")
+	}
+	e.cfg.Resume(func() { e.readGraph(p, func(graph) {}) })
+	return nil
 }
 
 // answers reports whether a reading that came with another is that of a plan.

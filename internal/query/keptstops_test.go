@@ -220,3 +220,42 @@ func TestAnAnswerIsStaleIfItsStopsCameFromACopyThatAFlowLogHasNotReached(t *test
 		want(t, []any{a.AsOf.Unix(), a.Partial, a.Stale}, "[0 false true]")
 	}
 }
+
+// slowGraphs is a fleet whose whole graph takes 5 s to read. It counts those readings, and all requests.
+type slowGraphs struct {
+	*hauntedFleet
+	now              *time.Time
+	graphs, requests int
+}
+
+func (f *slowGraphs) Ask(region string, request *Request, left func() bool, done func(*Share, error)) {
+	if f.requests++; request.GraphKey() != "" && !request.AllStops && region == "west" {
+		f.graphs, *f.now = f.graphs+1, f.now.Add(5*time.Second)
+	}
+	f.hauntedFleet.Ask(region, request, left, done)
+}
+
+func TestABusyNodeSpacesItsReadingsOfAFleetsGraphAndRefusesBlastRadiiBetweenThem(t *testing.T) {
+	for _, busy := range []bool{false, true} {
+		now := querytest.Now
+		f := &slowGraphs{hauntedFleet: newHauntedFleet(1), now: &now}
+		e := f.engine()
+		e.cfg.Fleet, e.cfg.Host = f, runningClock{f.nodes["east"], &now}
+		answered, refused := 0, 0
+		for ; now.Before(querytest.Now.Add(2 * time.Minute)); now = now.Add(time.Second) {
+			budget, before := e.Begin(10, nil), f.requests
+			budget.Busy = busy
+			e.Blast(BlastFilter{Filter: Filter{Callee: "app-1", Budget: budget, Limit: 10}, Depth: 2}, func(_ *api.BlastAnswer, refusal *api.Error) {
+				if refusal == nil {
+					answered++
+				} else if refused++; refusal.Code != api.CodeOverloaded || f.requests != before {
+					t.Errorf("%v, after %d requests", refusal, f.requests-before)
+				}
+			})
+			budget.End()
+		}
+		if spaced := f.graphs <= 12 && refused > 0; spaced != busy || answered < 6 || !busy && refused > 0 {
+			t.Errorf("busy is %v: %d were answered and %d refused, from %d readings of 5 s in 120 s", busy, answered, refused, f.graphs)
+		}
+	}
+}

@@ -37,9 +37,12 @@ type recent[V any] struct {
 	spawn func(func())
 	// datedBy, unless zero, says that a value may have been read as early as the last whole multiple of it.
 	datedBy time.Duration
+	// spacesReadings says that one which takes too long to be fresh is followed by no other for a busy node, until restsUntil.
+	spacesReadings bool
 
-	mu      sync.Mutex
-	entries map[recentKey]*recentEntry[V]
+	mu         sync.Mutex
+	restsUntil time.Time
+	entries    map[recentKey]*recentEntry[V]
 	// refreshes wait for the first of them, which is running. One question may find dozens
 	// due, and side by side they would take all the turns at the shards from those who ask.
 	refreshes []func()
@@ -101,6 +104,7 @@ func (c *recent[V]) getFor(t *Budget, q shard.Question, now time.Time, load load
 	e := c.entryLocked(key, now, busy)
 	value, filled := e.value, e.filled
 	start := !e.reading && (!filled || now.Sub(e.read) > e.life(busy) || e.outdated && e.took <= freshFor && now.Sub(e.read) > keepFor)
+	start = start && (!filled || !c.restsLocked(t, now))
 	if e.reading = e.reading || start; !filled {
 		e.waiting = append(e.waiting, done)
 	}
@@ -116,6 +120,18 @@ func (c *recent[V]) getFor(t *Budget, q shard.Question, now time.Time, load load
 	if filled {
 		done(value)
 	}
+}
+
+func (c *recent[V]) restsLocked(t *Budget, now time.Time) bool {
+	return t != nil && t.Busy && now.Before(c.restsUntil) && c.restsUntil.Sub(now) <= restShare*MaxTime
+}
+
+// isOutOfReach reports whether q's value would take a reading that is not due yet. Its question had better be refused.
+func (c *recent[V]) isOutOfReach(t *Budget, q shard.Question, now time.Time) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := c.entries[keyOf(q)]
+	return c.restsLocked(t, now) && (e == nil || e.expired(now, true))
 }
 
 // hasten says that q's value is out of date.
@@ -141,8 +157,9 @@ func (c *recent[V]) lead(q shard.Question) time.Duration {
 func (c *recent[V]) prepare(t *Budget, q shard.Question, now time.Time, load loader[V]) {
 	c.mu.Lock()
 	_, begun := c.entries[keyOf(q)]
+	rests := c.restsLocked(t, now)
 	c.mu.Unlock()
-	if !begun {
+	if !begun && !rests {
 		c.spawn(func() { c.getFor(t, q, now, load, func(V) {}) })
 	}
 }
@@ -209,6 +226,9 @@ func (c *recent[V]) fill(key recentKey, e *recentEntry[V], value V, read time.Ti
 		read = read.Truncate(c.datedBy)
 	}
 	c.mu.Lock()
+	if c.spacesReadings && took > freshFor {
+		c.restsUntil = read.Add(restShare * min(took, MaxTime))
+	}
 	waiting := e.waiting
 	*e = recentEntry[V]{value: value, read: read, took: took, filled: true}
 	if !keep && c.entries[key] == e {
