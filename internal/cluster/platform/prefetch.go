@@ -15,10 +15,16 @@ func Prefetch[T any, P ~uint32](table []T, places []P) {
 // PrefetchStart is Prefetch for the first 4 KiB of a list.
 func PrefetchStart[T any](list []T) {
 	if len(list) > 0 {
-		data := bytesOf(list)
-		prefetch(data, cacheLineBytes, firstLines[:min(len(firstLines), 1+len(data)/cacheLineBytes)])
+		data, before := bytesOf(list), int(uintptr(unsafe.Pointer(&list[0]))%cacheLineBytes)
+		prefetch(data, cacheLineBytes, firstLines[:min(len(firstLines), 1+(before+len(data)-1)/cacheLineBytes)])
 	}
 }
+
+// PrefetchValue is PrefetchStart for one value.
+func PrefetchValue[T any](value *T) { PrefetchStart(unsafe.Slice(value, 1)) }
+
+// PrefetchString is PrefetchStart for a string.
+func PrefetchString(s string) { PrefetchStart(unsafe.Slice(unsafe.StringData(s), len(s))) }
 
 func bytesOf[T any](list []T) []byte {
 	return unsafe.Slice((*byte)(unsafe.Pointer(&list[0])), uintptr(len(list))*unsafe.Sizeof(list[0]))

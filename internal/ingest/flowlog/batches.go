@@ -2,12 +2,12 @@ package flowlog
 
 import (
 	"cmp"
-	"runtime"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -50,9 +50,7 @@ func (s *state) applyBatches(index uint64, entry []byte) []byte {
 	return fates
 }
 
-// sourcesOf returns the source of each batch in an entry, and brings what the batch will need
-// into the cache. That is several misses, each of which gives the next one's address. A short
-// loop for each lets the processor wait for many sources at once.
+// sourcesOf returns the source of each batch in an entry, and brings what the batch will need into the cache.
 func (s *state) sourcesOf(entry []byte) []*source {
 	names := make([][]byte, 0, 256)
 	for _, b := range batchesOf(entry) {
@@ -62,20 +60,10 @@ func (s *state) sourcesOf(entry []byte) []*source {
 	for i, name := range names {
 		sources[i] = s.source(name)
 	}
-	var sum uint64
-	newest := make([]*run, 0, 256)
-	for _, src := range sources {
-		if src != nil && len(src.Runs) > 0 {
-			newest, sum = append(newest, &src.Runs[len(src.Runs)-1]), sum+uint64(src.Progress+src.RetireAt)+uint64(len(src.Blind))
-		}
-	}
-	for _, r := range newest {
-		if sum += uint64(r.Watch.Newest); len(r.Name) > 0 && len(r.Stored) > 0 && len(r.Pages) > 0 {
-			page := &r.Pages[len(r.Pages)-1]
-			sum += uint64(r.Name[0]) + r.Stored[len(r.Stored)-1].Last + page.First + uint64(page.Sums[pageSeqs/2]+page.Sums[pageSeqs-1])
-		}
-	}
-	runtime.KeepAlive(sum)
+	warm(sources, func(r *run) {
+		platform.PrefetchString(r.Name)
+		platform.PrefetchStart(r.Pages[max(0, len(r.Pages)-1):])
+	})
 	return sources
 }
 

@@ -23,7 +23,7 @@ func (s *state) follow(c *countCommand) {
 	var doubtful []*source // Few are, and each look at a source is a cache miss.
 	for i, src := range s.Sources {
 		if i%warmSources == 0 {
-			warmRuns(s.Sources[i:min(i+warmSources, len(s.Sources))])
+			warm(s.Sources[i:min(i+warmSources, len(s.Sources))], func(*run) {})
 		}
 		if !c.SkipSilent && !s.replaying() {
 			src.ShareFault(s.Uptime, s.patience())
@@ -48,27 +48,6 @@ func (s *state) follow(c *countCommand) {
 }
 
 const warmSources = 64
-
-// warmRuns brings what follow reads of some sources into the processor's cache. Each has three
-// misses in a row, and a loop this short overlaps those of many.
-//
-//go:noinline
-func warmRuns(sources []*source) (sum uint64) {
-	for _, src := range sources {
-		sum += uint64(src.Progress) + uint64(len(src.Runs)+len(src.Accounted)+src.Skew.Doubt.Requests)
-	}
-	for _, src := range sources {
-		if len(src.Runs) > 0 {
-			sum += src.Runs[0].Through + uint64(len(src.Runs[0].Stored))
-		}
-	}
-	for _, src := range sources {
-		if len(src.Runs) > 0 && len(src.Runs[0].Stored) > 0 {
-			sum += src.Runs[0].Stored[0].Last
-		}
-	}
-	return sum
-}
 
 func (s *state) mayClose(c *countCommand) bool {
 	before := s.closable(c)

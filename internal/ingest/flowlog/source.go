@@ -7,6 +7,7 @@ import (
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/wire"
 )
 
@@ -66,6 +67,28 @@ func (s *source) run(name []byte) *run {
 	}
 	s.Runs = append(s.Runs, run{Name: string(name)})
 	return &s.Runs[len(s.Runs)-1]
+}
+
+// warm brings some sources, of which any may be nil, into the processor's cache with their newest runs. It
+// passes those to more. Each miss gives the next one's address, and a loop for each overlaps those of many sources.
+func warm(sources []*source, more func(*run)) {
+	for _, src := range sources {
+		if src != nil {
+			platform.PrefetchValue(src)
+		}
+	}
+	for _, src := range sources {
+		if src != nil && len(src.Runs) > 0 {
+			platform.PrefetchValue(&src.Runs[len(src.Runs)-1])
+		}
+	}
+	for _, src := range sources {
+		if src != nil && len(src.Runs) > 0 {
+			r := &src.Runs[len(src.Runs)-1]
+			platform.PrefetchStart(r.Stored[max(0, len(r.Stored)-1):])
+			more(r)
+		}
+	}
 }
 
 // take decides the fate of a batch of run r with a checksum. A flow before closed is late. If seqs
