@@ -45,6 +45,9 @@ func TestWorkloadsOutliveTheirLeasesMemory(t *testing.T) {
 			}) {
 				t.Fatalf("seed %d, round %d: %+v is not among %v", seed, round, e, s.Workloads(cart, at))
 			}
+			if holds := s.Holding(); !s.KnowsHoldersAt(at) || !holds(cart, at) || holds(cart, hop.At(all[0].Time)-second) {
+				t.Fatalf("seed %d, round %d: cart holds no address at %+v, or one before its first", seed, round, e)
+			}
 		}
 	}
 }

@@ -589,7 +589,7 @@ func (b *builder) addLoose(p *collapse.Path, c *intendedPath, i int, relayHops [
 func (b *builder) addReleased(p *collapse.Path, caller hop.Party, failed int64) {
 	port, n := cmp.Or(p.Port, scanned), outage.Count{Calls: failed, Bad: failed}
 	r, nobody := b.pathRow(p.Callee, caller, port, n), b.nobodyAfter(p.Callee)
-	if r.released = true; b.hasAddress(p.Callee) && (b.At.Start() < b.table.Horizon() || b.facts.holds(p.Callee, b.At.Start()) && b.facts.holds(p.Callee, b.End.Start()-1)) {
+	if r.released = true; b.hasAddress(p.Callee) && (!b.table.KnowsHoldersAt(b.At.Start()) || b.facts.holds(p.Callee, b.At.Start()) && b.facts.holds(p.Callee, b.End.Start()-1)) {
 		b.rows = append(b.rows, b.pathRow(nobody, caller, scanned, n))
 	} else {
 		*b.lostAddress.At(p.Callee) = true

@@ -28,6 +28,8 @@ type facts struct {
 	// stand still in. Notices cover only closed windows.
 	abandoned, stalled []hop.Window
 	ranges             func() map[hop.ServiceID]bool
+	// lacksArchive reports whether some of those may be in a file that can't be read.
+	lacksArchive func() bool
 	// summed has the crowds whose callers the rows give as others.
 	summed map[crowd]bool
 	// namesakes has each name's services of all regions. It and holding are nil until they are needed.
@@ -45,13 +47,18 @@ func (f *facts) holds(s hop.ServiceID, at hop.Time) bool {
 }
 
 func newFacts(view *control.View, table *lease.Table, names lease.Names, from, to hop.Window) *facts {
+	ranges := sync.OnceValues(func() (map[hop.ServiceID]bool, error) { return table.RangeHolders(from.Start(), to.Start()) })
 	return &facts{
 		view: view, table: table, names: names, watched: view.Watched(from.Start(), to.Start()), abandoned: abandonedSince(view), stalled: stalledSince(view),
 		notices: slices.DeleteFunc(view.NoticesIn(from.Start(), to.Start()), func(n control.Notice) bool { return !slices.Contains(blinding, n.Code) }),
-		ranges: sync.OnceValue(func() map[hop.ServiceID]bool {
-			holders, _ := table.RangeHolders(from.Start(), to.Start()) // It lacks only those of an archive that can't be read.
+		ranges: func() map[hop.ServiceID]bool {
+			holders, _ := ranges()
 			return holders
-		}),
+		},
+		lacksArchive: func() bool {
+			_, err := ranges()
+			return err != nil
+		},
 	}
 }
 

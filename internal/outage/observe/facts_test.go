@@ -1,12 +1,15 @@
 package observe
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 	"github.com/leasemap/leasemap/internal/outage"
 )
 
@@ -60,4 +63,40 @@ func TestEachSilentProbeIsMissingFromItsOwnStart(t *testing.T) {
 	if got := facts.watch(first+253, true, outage.Open); !slices.Equal(got.Missing, []hop.Window{first, first + 200}) || !slices.Equal(got.Stalled, []hop.Window{first + 251}) {
 		t.Errorf("an open window has %+v", got)
 	}
+}
+
+func TestNoWindowIsJudgedAsFinalWhileItsLeasesCannotBeRead(t *testing.T) {
+	f, disk := newFleet(t, 3, 1), sim.NewDisk()
+	f.table = lease.NewTable(disk, "leases")
+	held := api.Event{Kind: api.Acquire, Time: (first - 10).Start().UTC(), Prefix: netip.MustParsePrefix("10.9.0.0/24"), Workload: "partner", Service: "partner"}
+	released := api.Event{Kind: api.Release, Time: (first + 10).Start().UTC(), Prefix: held.Prefix, Workload: held.Workload}
+	batch, err := f.table.PrepareRequest(&api.LeaseRequest{Source: "site", Events: []api.Event{held, released}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.table.Apply(1, batch, 0)
+	f.table.Archive((first + 100).Start(), 1)
+	for write := f.table.NextWrite(); write != nil; write = f.table.NextWrite() {
+		if err := write.Run(); err != nil {
+			t.Fatal(err)
+		}
+		write.Finish()
+	}
+	files, _ := disk.List("leases")
+	move := func(from, to string) {
+		for _, name := range files {
+			if err := disk.Rename("leases/"+name+from, "leases/"+name+to); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	f.view.SettledBefore, f.view.FinalBefore = first.End(), first.End()
+	move("", ".away")
+	Read(f, func(run func()) { run() }, first, first+1, func(r Reading, err error) {
+		if err != nil || r.Inputs[0].Finality != outage.Settled {
+			t.Errorf("without %v, it has %+v: %v", files, r.Inputs[0].Finality, err)
+		}
+	})
+	move(".away", "")
+	f.input(t, first, outage.Final)
 }

@@ -16,7 +16,7 @@ type Leases interface {
 	UnreadyIn(s hop.ServiceID, w hop.Window) (unready bool, until hop.Window)
 	HasBeenProxy(s hop.ServiceID) bool
 	Holding() func(hop.ServiceID, hop.Time) bool
-	Horizon() hop.Time
+	KnowsHoldersAt(at hop.Time) bool
 	Service(name string) (hop.ServiceID, bool)
 	Workloads(s hop.ServiceID, from hop.Time) []lease.Workload
 	Spread() (nodes, zones bool)

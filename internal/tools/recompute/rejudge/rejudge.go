@@ -203,7 +203,7 @@ func (f *facts) Len() int                     { return len(f.names) }
 
 func (f *facts) MiddleboxRoutes(hop.Window) *lease.Routes { return f.routes }
 func (f *facts) HasBeenProxy(s hop.ServiceID) bool        { return f.m.HasBeenProxy(f.names[s]) }
-func (f *facts) Horizon() hop.Time                        { return 0 }
+func (f *facts) KnowsHoldersAt(hop.Time) bool             { return true }
 
 // Only requests ask for these, and only the services that are unsure have been unready.
 func (f *facts) Backends(hop.ServiceID, hop.Time, hop.Time) []hop.ServiceID { return nil }
