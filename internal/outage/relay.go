@@ -43,16 +43,17 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 			c.Calls = 1
 		}
 	}
+	showsAll := j.w.Finality == Final && row != nil && !row.MayBeParked && !row.ParkedBehind
 	switch {
 	case c.Bad < c.Calls:
 		p.Carries = j.relaysAgain(p, *c)
 	case row == nil || p.Carries == nil || j.w.Finality == Open && j.w.Churning:
 	case p.Hurt != nil:
 		// A middlebox that gives up after failing is still in the same outage.
-		if last := p.Cells[len(p.Cells)-1]; c.Calls == 0 && (last.Bad == last.Calls || j.w.Finality == Final && !unwatched && last.Bad > 0) {
+		if last := p.Cells[len(p.Cells)-1]; c.Calls == 0 && (last.Bad == last.Calls || showsAll && !unwatched && last.Bad > 0) {
 			*c = silent(*c)
 		}
-	case j.w.Finality == Final:
+	case showsAll:
 		r, stop := *p.Carries, *c
 		if c.Calls == 0 {
 			r.Silent, stop = r.Silent+1, silent(stop)

@@ -77,6 +77,8 @@ type Row struct {
 	Behind []Entry
 	// Unwatched means that the middlebox made no flow, so that its own probe may have been missing.
 	Unwatched bool
+	// MayBeParked means that its relays may be under another name, until a lease source is back.
+	MayBeParked bool
 	// Rerouted counts the windows in which it has reached one other service, since it last reached this one.
 	Rerouted int
 }

@@ -70,6 +70,8 @@ type builder struct {
 	sends, receives hop.PerService[bool]
 	// reaches has the services with a flow that got through, and named those that some row or direct run names.
 	reaches, named hop.PerService[bool]
+	// reachesParked is reaches for middleboxes' parked flows.
+	reachesParked hop.PerService[bool]
 	// unrouted has, for each service, the last port that was found to have no route of a virtual IP.
 	unrouted hop.PerService[uint16]
 	// logs has the middleboxes whose logs have lines.
@@ -154,6 +156,9 @@ func (b *builder) surveyRelay(p *collapse.Path, r shard.WindowRow) {
 	}
 	if p.Kind != hop.Flow {
 		return
+	}
+	if p.Parked && r.Failed < r.Flows {
+		*b.reachesParked.At(box) = true
 	}
 	if r.Caller.Role() == hop.Proxy && r.Failed > 0 {
 		b.doorwayOf(box).failing = true
@@ -728,7 +733,7 @@ func (b *builder) listParties() (places *hop.PerService[index]) {
 	for i, s := range ids {
 		p := b.facts.partyIn(s, b.At, b.isIdle(s))
 		p.NoAddress, p.Sends = p.Service != api.Unattributed && *b.lostAddress.At(s), *b.sends.At(s)
-		p.Reaches, p.Logs = *b.reaches.At(s), *b.logs.At(s)
+		p.Reaches, p.ReachesParked, p.Logs = *b.reaches.At(s), b.reachesParked.Get(s), *b.logs.At(s)
 		all[i] = p
 	}
 	// Most names differ in their first bytes, which are here at hand.

@@ -29,6 +29,8 @@ type party struct {
 	_ struct{} `cbor:",toarray"`
 	Name
 	Many, Unready, NoAddress, Sends, Reaches bool
+	// ReachesParked means that it is a middlebox, and that a relay of it got through to an address whose owner may have changed.
+	ReachesParked bool
 	// Logs means that it is a middlebox whose own log has passed a request on. It made any other errors itself.
 	Logs bool
 	// Idle means that no flow shows it to have an address, and that the leases have yet to be asked. That is dear, and seldom matters.

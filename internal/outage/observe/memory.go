@@ -215,6 +215,7 @@ func (old recentBackends) recall(in *Input) map[Name][]call {
 		}
 		if good := s.Count.Calls - s.Count.Bad; good > 0 && s.Entered && len(s.Dialled) == 0 {
 			relay := outage.Row{Path: outage.Path{Caller: s.Box.Service, Region: s.Box.Region, Relay: true}, Unwatched: !s.BoxSends, Rerouted: h.Rerouted, Parked: s.Parked}
+			relay.MayBeParked = in.shareOf(s.Box).party.ReachesParked
 			next, entry := cmp.Or(h.By.Leg.To, backend), outage.Entry{Path: own, Calls: good}
 			if relay.RelayPort = h.By.Leg.Port; next != backend {
 				_, entry.Onward = splitWay(whole.Via+"\n"+backend.Service, h.By.Leg.Stops)

@@ -48,7 +48,7 @@ func (in *Input) call(c *call, service *party, r *row) {
 		if r.port > 0 {
 			c.entry.Via, c.entry.Onward = splitWay(c.entry.Via, int(r.port))
 		}
-		c.Unwatched = !in.parties[r.caller].Sends
+		c.Unwatched, c.MayBeParked = !in.parties[r.caller].Sends, in.parties[r.caller].ReachesParked
 	} else if c.Path, c.Count, c.Port, c.Released = in.path(r.caller, r.via), r.Count, r.port, r.released; r.behind > 0 {
 		c.RejectedAt = in.parties[r.behind-1].Service
 	}
@@ -146,6 +146,7 @@ func (l *layout) add(c *call) {
 			w.Flows.Rows = append(w.Flows.Rows, c.Row)
 		}
 		relay := &w.Flows.Rows[len(w.Flows.Rows)-1]
+		relay.MayBeParked = relay.MayBeParked || c.MayBeParked
 		relay.Unwatched, relay.ParkedBehind = relay.Unwatched || c.Unwatched && relay.Calls == 0, relay.ParkedBehind || c.Parked
 		if n := len(relay.Behind); n > 0 && relay.Behind[n-1].Path == c.entry.Path {
 			relay.Behind[n-1].Calls += c.entry.Calls
