@@ -87,6 +87,6 @@ Two of 1,401 other stories had no page at all, since every caller stopped within
 
 ## What is left
 
-A caller that stops for good within its first window is weighed by its few failures (backed-off). A job that ends with some has the same calls, and so has any caller that is stopped during a mild outage. Victims that failed together are taken to recover together, even if the probe of one is missing.
+A caller that stops for good after a few failures opens no outage (backed-off). A job that ends with some strays has the same calls. Victims that failed together are taken to recover together, even if the probe of one is missing.
 
-Windows are still not final while flows are parked, so no stopped relay is found then.
+While flows are parked, a stopped relay is found [only outside the silent scope](bugs/borders-8.md).

@@ -17,11 +17,15 @@ func (j *judging) noteFacts(o *open) {
 	paged := o.keepsPage()
 	_, calmEvidence := calm(o.Cells, o.Usual)
 	o.Recovering = calmEvidence >= strong
+	excuse := o.Excuse
 	if o.Kind == Unrelayed {
 		j.reviewExcuse(o, members[0])
 	}
 	if o.Kind == Errors {
 		j.noteDeclined(o, members)
+	}
+	if excuse != NoExcuse && o.Excuse == NoExcuse {
+		o.Found = j.w.At
 	}
 	last := o.Cells[len(o.Cells)-1]
 	if last.At == j.w.At && last.Bad > 0 || o.Last == 0 {
@@ -40,6 +44,8 @@ func (j *judging) noteFacts(o *open) {
 		if j.advanceStretch(o); last.At == j.w.At || !j.hasLostSight(o) {
 			j.measure(o, members)
 		}
+	} else if !o.Grave && !o.Recovering && slices.ContainsFunc(members, j.isShutOut) { // Its callers have all stopped.
+		j.measure(o, members)
 	}
 	bad := recentBad(members)
 	o.Sure = o.Sure || j.failsForGood(o) || o.isUnlikeRedeploy(bad) || j.failsMostly(o)

@@ -55,7 +55,7 @@ type Outage struct {
 	Ending Ending
 	// It covers the windows [Since, Until). Until is zero while it goes on.
 	Since, Until hop.Window
-	// Found is the window that showed it to have begun at Since. The windows before Closed showed its end, and Closed is zero until then.
+	// Found is the window that showed it to have begun at Since, with no excuse if it has none. The windows before Closed showed its end, and Closed is zero until then.
 	Found, Closed hop.Window
 	// UnwatchedSince is set while it goes on and its sources are missing.
 	UnwatchedSince hop.Window

@@ -63,3 +63,14 @@ func TestOneCallersLoggedRequestsSpareNoOther(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOutageIsFoundAnewOnceItsExcuseEnds(t *testing.T) {
+	relay := balanced(0, 50, 0).Flows.Rows[0]
+	stopped := relay
+	stopped.Count = outage.Count{}
+	s := new(scene).flows(30, relay).flows(1, stopped).flows(30, relay).flows(10, stopped)
+	excused := s.ranked("db")[0]
+	if o := s.flows(40, stopped).ranked("db")[0]; excused.Excuse != outage.SkipsWindows || o.Excuse != outage.NoExcuse || o.Found < o.Since+30 {
+		t.Errorf("%+v becomes %+v", excused, o)
+	}
+}

@@ -118,7 +118,7 @@ func (j *judging) measure(o *open, members []*path) {
 	latest := j.sinceOnset(o, members)
 	o.MostHit = max(o.MostHit, j.hitShare())
 	for i, p := range members {
-		if wanted := j.wantedBy(p, o, latest.calls); wanted > 2*latest.members[i].Calls {
+		if wanted := j.wantedBy(p, o, latest.calls); wanted > 2*latest.members[i].Bad {
 			latest.members[i] = Count{wanted, wanted}
 		}
 		own := latest.members[i]
@@ -151,7 +151,7 @@ func (j *judging) measure(o *open, members []*path) {
 // wantedBy returns how many of some calls a victim that no longer gets through would have made, by its part of those just before it failed.
 // It may have backed off at once. Until the outage is sure, its other calls may only be going to workloads whose leases have not come.
 func (j *judging) wantedBy(p *path, o *open, calls int64) int64 {
-	if n := len(p.Cells); !o.Sure || p.Hurt == nil || n == 0 || p.Cells[n-1].Bad < p.Cells[n-1].Calls || p.Through.silence(nil, j.w) < strong {
+	if !o.Sure || !j.isShutOut(p) {
 		return 0
 	}
 	first := max(p.Hurt.Since-together, j.Past.From+1, p.Past.From+1)
@@ -161,6 +161,15 @@ func (j *judging) wantedBy(p *path, o *open, calls int64) int64 {
 	}
 	own := before(p.Past)
 	return int64(float64(calls) * Count{max(before(j.Past), own), own}.pagingShare(false))
+}
+
+// isShutOut reports whether a victim no longer gets through as it used to, and either its last tries all failed, or it was seen to stop as they began to.
+func (j *judging) isShutOut(p *path) bool {
+	if p.Hurt == nil || len(p.Cells) == 0 || p.Through.silence(nil, j.w) < strong {
+		return false
+	}
+	last := p.Cells[len(p.Cells)-1]
+	return last.Bad == last.Calls || last.At == p.Hurt.Since && !j.w.of(j.kind).hides(last.At)
 }
 
 // raise gives each member its weight in a later stretch, if that is greater. The few calls of a lull would leave it to chance, so they are multiplied.

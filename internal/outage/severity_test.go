@@ -212,3 +212,21 @@ func TestCallersThatBackOffOneAfterAnotherPageBeforeThatSettles(t *testing.T) {
 		t.Errorf("it has %+v", s.ranked("db"))
 	}
 }
+
+func TestACallerThatStopsAsItBeginsToFailPages(t *testing.T) {
+	web, burst := row("web", 500, 0), row("cart", 1000, 30)
+	for name, c := range map[string]struct {
+		s     *scene
+		pages bool
+	}{
+		"beside another":        {new(scene).flows(60, row("cart", 2000, 0), web).flows(1, burst, web).flows(4, web), true},
+		"the only one":          {new(scene).flows(60, row("cart", 2000, 0)).flows(1, burst).flows(4), true},
+		"it goes on":            {new(scene).flows(60, row("cart", 2000, 0)).flows(1, burst).flows(1).flows(3, row("cart", 2000, 0)), false},
+		"during a mild outage":  {new(scene).flows(60, row("cart", 2000, 0), web).flows(10, burst, web).flows(10, web), false},
+		"its probe has stopped": {new(scene).flows(60, row("cart", 2000, 0)).flows(1, burst).repeat(10, outage.Window{Watch: outage.Watch{Blind: true}}), false},
+	} {
+		if all := c.s.ranked("db"); len(paging(all)) > 0 != c.pages {
+			t.Errorf("%s: it has %+v", name, all)
+		}
+	}
+}

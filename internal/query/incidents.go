@@ -58,7 +58,7 @@ func familyOf(o *outage.Ranked) byte {
 	return 'f'
 }
 
-// incidentsOf joins records, those that began closest together first. It orders them by service and start.
+// incidentsOf joins records, in the order in which they were found, and then those that began closest together first. It orders them by service and start.
 func incidentsOf(records []outage.Ranked) (all []*incident) {
 	sorted := make([]*outage.Ranked, len(records))
 	for i := range records {
@@ -84,7 +84,8 @@ func incidentsOf(records []outage.Ranked) (all []*incident) {
 		}
 	}
 	apart := func(p [2]int) hop.Window { return sorted[p[1]].Since - sorted[p[0]].Since }
-	slices.SortStableFunc(pairs, func(p, q [2]int) int { return cmp.Compare(apart(p), apart(q)) })
+	found := func(p [2]int) hop.Window { return max(sorted[p[0]].Found, sorted[p[1]].Found) } // So a new record undoes no join.
+	slices.SortStableFunc(pairs, func(p, q [2]int) int { return cmp.Or(cmp.Compare(found(p), found(q)), cmp.Compare(apart(p), apart(q))) })
 	for _, p := range pairs {
 		if a, b := of[p[0]], of[p[1]]; !a.has(b.sharesCalls) {
 			*a = incident{records: slices.Concat(a.records, b.records), since: min(a.since, b.since), until: laterEnd(a.until, b.until)}

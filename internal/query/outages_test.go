@@ -74,6 +74,24 @@ func TestFlowsAndRequestsOfOneIncidentAreOneOutageInEveryRange(t *testing.T) {
 	want(t, showOutages(outagesOf(t, engineOf(n), OutageFilter{Filter: Filter{Callee: "cart"}})), "[]")
 }
 
+func TestANewRecordRegroupsNoFinalOutage(t *testing.T) {
+	n := newShop()
+	n.Records = []outage.Record{
+		recorded("checkout", outage.FailedFlows, 1000, 700, "cart"), recorded("checkout", outage.FailedFlows, 880, 0, "search"),
+		recorded("checkout", outage.Refused, 720, 0, "web"), recorded("checkout", outage.FailedFlows, 570, 0, "mobile"),
+	}
+	for i := range n.Records {
+		n.Records[i].Found = n.Records[i].Since
+	}
+	n.Records[0].Closed = ago(670).Window()
+	for _, known := range [][]outage.Record{n.Records[:3], n.Records} {
+		n.Records = known
+		if all := showOutages(outagesOf(t, engineOf(n), lasting(time.Hour))); all[len(all)-1] != "checkout 1000-700 100/100 critical victims=1;" {
+			t.Errorf("with %d records, the outages are %v", len(known), all)
+		}
+	}
+}
+
 func TestACauseExplainsAnOutageOnlyForAsLongAsItLasts(t *testing.T) {
 	for ends, text := range map[[2]int]string{
 		{0, 0}:     "[checkout 900-0 100/100 critical victims=1 pages; cart 880-0 100/100 critical victims=1 by[checkout];]",

@@ -74,7 +74,9 @@ func TestNoWindowIsJudgedAsFinalWhileItsLeasesCannotBeRead(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	f.table.Apply(1, batch, 0)
+	if _, refusal := f.table.Apply(1, batch, 0); refusal != nil {
+		t.Fatal(refusal)
+	}
 	f.table.Archive((first + 100).Start(), 1)
 	for write := f.table.NextWrite(); write != nil; write = f.table.NextWrite() {
 		if err := write.Run(); err != nil {

@@ -49,7 +49,9 @@ func TestAStoppedRelayPagesWhileOtherFlowsAreParked(t *testing.T) {
 		var state *State
 		Read(p, func(run func()) { run() }, first, now, func(r Reading, _ error) {
 			for _, in := range r.Inputs {
-				state = state.Step(in)
+				if state = state.Step(in); in.At == stopsAt-1 && len(state.deferred) == 0 {
+					t.Errorf("%+v: the screen has passed no service", c)
+				}
 			}
 		})
 		var all []outage.Ranked

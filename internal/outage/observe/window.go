@@ -29,6 +29,20 @@ type share struct {
 
 func (s *share) hasCalls() bool { return len(s.rows)+len(s.more) > 0 }
 
+// hasSilentRelay reports whether its rows have calls for a relay that did not get through.
+func (s *share) hasSilentRelay() bool {
+	var through row
+	for r := range s.rows.all {
+		switch {
+		case r.signal == flows && r.relay && r.Bad < r.Calls:
+			through = *r
+		case r.signal == entries && (!through.relay || through.caller != r.caller || through.relayPort != r.relayPort):
+			return true
+		}
+	}
+	return false
+}
+
 // A layout turns shares into windows. Each is good until the next.
 type layout struct {
 	window  outage.Window
@@ -85,6 +99,9 @@ func (l *layout) screened(s *share) *outage.Window {
 		return l.of(s)
 	}
 	w := l.begin(s)
+	if w.Finality == outage.Final && !s.hasSilentRelay() { // Only that needs a final window, and a screen passes none.
+		w.Finality = outage.Settled
+	}
 	w.Flows.Samples = slices.Grow(w.Flows.Samples, len(s.rows)/leastRowBytes)
 	var r row
 	for rest := s.rows; len(rest) > 0; {

@@ -36,18 +36,23 @@ def dropped_port(c):
     return [f"{name} pages" for name in pages(c)]
 
 
-def backed_off(c, tries=0):
-    """cart makes half of db's calls, and is blocked halfway through a window. After 30 failures it stops."""
+def backed_off(c, tries=0, failures=3):
+    """cart makes half of db's calls, and is blocked halfway through a window. After a few failures it stops for good."""
     f, blocked = Fleet(END - 600), END - 235
     calls(f, "web", "db", every(0.02, f.start, END))
-    calls(f, "cart", "db", [*every(0.02, f.start, blocked + 0.6), *(every(tries, blocked + tries, END) if tries else [])], lambda t: t >= blocked)
+    calls(f, "cart", "db", [*every(0.02, f.start, blocked + 0.02 * failures), *(every(tries, blocked + tries, END) if tries else [])], lambda t: t >= blocked)
     c.replay(f, END)
     return ["db does not page"] * (pages(c) != ["db"])
 
 
 def tries_again(c):
-    """The same, but it tries once in 5 s."""
-    return backed_off(c, 5)
+    """The same, but after 30 failures it tries once in 5 s."""
+    return backed_off(c, 5, 30)
+
+
+def gives_up(c):
+    """The same, but it stops after 30 failures."""
+    return backed_off(c, 0, 30)
 
 
 def first_of_place(c):
@@ -103,4 +108,4 @@ def port_strays(c):
     return ["no row has shop's failures"] * (not any("shop" in row.get("behind", []) for row in rows))
 
 
-choose([dropped_port, backed_off, tries_again, first_of_place, even_skew, lull, port_strays])
+choose([dropped_port, backed_off, tries_again, gives_up, first_of_place, even_skew, lull, port_strays])
