@@ -123,6 +123,7 @@ type parties [chunkFlows]hop.Party
 
 // A probe is the memory for looking up one end of a chunk of flows.
 type probe struct {
+	// After compare, keys has how each differs from its home's slot. That is the party, if the slot has the key.
 	keys [chunkFlows]slot
 	ids  [chunkFlows]addressID
 	// rest has the places of the flows that need more than a glance.
@@ -140,11 +141,12 @@ func (t *table) identify(p *probe, found *parties, flows []flow, e end, wide wid
 	if len(wide) > 0 {
 		t.confirm(p, flows, e, wide)
 	}
-	rest, n := p.rest[:p.glance(t.slots, found, flows, e)], 0
+	p.compare(t.slots, len(flows))
+	rest, n := p.rest[:p.glance(found, flows, e)], 0
 	for _, i := range rest {
 		w := &flows[i].ends[e]
 		found[i] = hop.Party(slow)
-		if home := p.ids[i]; t.slots[home].key() == p.keys[i] {
+		if home := p.ids[i]; p.keys[i] == slow {
 			*w = w.withID(home)
 		} else if t.displaced[home/64]>>(home%64)&1 != 0 {
 			if id, listed := t.find(wide.key(*w), wide.at(*w)); listed {
@@ -212,17 +214,27 @@ func (t *table) confirm(p *probe, flows []flow, e end, wide wideAddresses) {
 	}
 }
 
+// compare loads the slots at home. A processor may drop prefetches, and a loop this short still overlaps their misses.
+//
+//go:noinline
+func (p *probe) compare(slots []slot, n int) {
+	keys := p.keys[:n]
+	for i, id := range p.ids[:n] {
+		keys[i] ^= slots[id]
+	}
+}
+
 // glance gives their ids and parties to the ends that are at home and not slow. It lists the
 // others in rest, and returns how many they are.
 //
 //go:noinline
-func (p *probe) glance(slots []slot, found *parties, flows []flow, e end) (n int) {
-	for i := range flows {
-		id := p.ids[uint8(i)]
-		// Only a slot with the key leaves no high bits.
-		if party := slots[id] ^ p.keys[uint8(i)]; party < slow {
-			w := &flows[i].ends[e&1]
-			*w, found[uint8(i)] = w.withID(id), hop.Party(party)
+func (p *probe) glance(found *parties, flows []flow, e end) (n int) {
+	e &= 1
+	keys, ids, parties := p.keys[:len(flows)], p.ids[:len(flows)], found[:len(flows)]
+	for i, party := range keys {
+		if party < slow {
+			w := &flows[i].ends[e]
+			*w, parties[i] = w.withID(ids[i]), hop.Party(party)
 		} else {
 			p.rest[uint8(n)] = uint8(i)
 			n++
