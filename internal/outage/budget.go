@@ -12,6 +12,8 @@ import (
 const (
 	// A detector's members, and the callers behind them, share memberCells. Each has fewCells at least, which show a recovery at one call a window.
 	memberCells, fewCells = 1000 * maxCells, 16
+	// Where nearly all calls fail, those whose own have all failed share a part of that. They have fewCells at most, and fewestCells at least.
+	failingCells, fewestCells = 1000 * fewCells, calmFor + 1
 	// An outage names maxBygones of its members that have been idle for over an hour, and as many of the victims that left it so long ago.
 	maxBygones = 10_000
 )
@@ -27,13 +29,13 @@ func (j *judging) foldMembers() {
 			}
 		}
 	}
-	share := max(memberCells/max(sharers, 1), fewCells)
+	share, failingShare := max(memberCells/max(sharers, 1), fewCells), min(max(failingCells/max(sharers, 1), fewestCells), fewCells)
 	for i := range j.Open {
 		o := &j.Open[i]
 		total := o.Kind != Unrelayed && sum(o.Cells).share() >= maxLevel
 		for _, p := range j.members(o.ID) {
 			if c, called := p.now(j.w.At); called && total && p.Hurt != nil && c.Bad == c.Calls {
-				p.fold(o, fewCells)
+				p.fold(o, failingShare)
 			} else if p.Last == j.w.At {
 				p.fold(o, share)
 			}

@@ -148,6 +148,9 @@ func levelBefore(cells []cell, i int, usual float64) float64 {
 func calmest(cells []cell, usual float64, levelAt func(int) float64) (first int, evidence float64) {
 	first = len(cells)
 	var rest Count
+	if all := sum(cells); all.Bad == all.Calls { // Logarithms are dear, and victims many.
+		return first, 0
+	}
 	for i := len(cells) - 1; i > 0 && excess(cells[i].Count, usual) < strong; i-- {
 		if rest = rest.plus(cells[i].Count); cells[i].Bad < cells[i].Calls && isUsual(rest, usual) {
 			if e := favours(rest, usual, levelAt(i)); e > evidence {

@@ -64,6 +64,16 @@ func (p past) cells() (cells []cell) {
 	return cells
 }
 
+// calls sums those of the windows [since, until).
+func (p past) calls(since, until hop.Window) (n int64) {
+	for c, rest := (cell{At: p.From}), p.Packed; len(rest) > 0 && since < until && c.At < until; {
+		if c, rest = unpackCell(rest, c.At); since <= c.At && c.At < until {
+			n += c.Calls
+		}
+	}
+	return n
+}
+
 // remember adds a cell that is being dropped to a path's past, and forgets the windows up to one.
 func (p *path) remember(c *cell, forget hop.Window, lists *arena) {
 	if p.Past = p.Past.after(forget).plus(c.At, c.seen().plus(Count{Calls: c.Elsewhere}), lists); c.Relay != nil {

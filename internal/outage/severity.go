@@ -155,12 +155,11 @@ func (j *judging) wantedBy(p *path, o *open, calls int64) int64 {
 		return 0
 	}
 	first := max(p.Hurt.Since-together, j.Past.From+1, p.Past.From+1)
-	before := func(counts past) int64 {
-		cells := from(counts.cells(), first)
-		return sum(cells).minus(sum(from(cells, p.Hurt.Since))).Calls
+	own := p.Past.calls(first, p.Hurt.Since)
+	if own == 0 {
+		return 0
 	}
-	own := before(p.Past)
-	return int64(float64(calls) * Count{max(before(j.Past), own), own}.pagingShare(false))
+	return int64(float64(calls) * Count{max(j.Past.calls(first, p.Hurt.Since), own), own}.pagingShare(false))
 }
 
 // isShutOut reports whether a victim no longer gets through as it used to, and either its last tries all failed, or it was seen to stop as they began to.

@@ -189,9 +189,9 @@ func TestIdleVictimsShareTheirBytesWithTheStateBefore(t *testing.T) {
 	}
 }
 
-// BenchmarkHostile steps a window that is 25 minutes into each shape, and reports its outages. The sizes are pairs in a window, or names in all.
+// BenchmarkHostile steps a window that is 7 minutes into each shape, and reports its outages. The sizes are pairs in a window, or names in all.
 func BenchmarkHostile(b *testing.B) {
-	const age = 150
+	const age = 40
 	for _, c := range []struct {
 		name string
 		hostile
