@@ -15,7 +15,10 @@ const (
 	// A chain keeps keptLinks inputs and their states: the 19 windows that a healthy cluster has yet to make final,
 	// and some slack. So hours of open windows take no more memory than minutes do.
 	keptLinks = 32
-	smallRows = 50_000
+	// While no window becomes final, a recent pass judges those that have left the chain once they are mostUnjudged.
+	// They would otherwise be kept until a step judged them all at once, which may be the head's.
+	mostUnjudged = 6
+	smallRows    = 50_000
 	// Nearly all flows are counted within countedIn of their time. A window is read at every chance until then,
 	// and after that each time that it has grown olderBy times as old, or largeOlderBy times if it is large.
 	countedIn, olderBy, largeOlderBy = 3 * time.Second, 3, 9

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
 
@@ -147,7 +148,8 @@ func (p *pacer) next(now time.Duration, passes [depths]*pass, shown *chain) (_ d
 	case shared && (passes[head] != nil || rested(head) && behind(head, headEvery)):
 		return head, true
 	// A small cluster's answers are stale while it trails a watermark, so it may not rest then, though its node is starved.
-	case passes[recent] != nil, idle && p.owed && shown != nil && !p.sparing && shown.small():
+	// So are any cluster's once it trails by a minute, as it does when a new one gets its first watermarks.
+	case passes[recent] != nil, idle && p.owed && shown != nil && (!p.sparing && shown.small() || p.trailsFar(shown)):
 		return recent, true
 	case shown != nil && rested(recent) && (current == nil || now >= p.reachedAt[whole]+behindAfter):
 		if tip := shown.tip(); behind(recent, countedIn) || shown.whole() && (tip.settled < p.settled.Window() || tip.final < p.final.Window()) {
@@ -155,6 +157,13 @@ func (p *pacer) next(now time.Duration, passes [depths]*pass, shown *chain) (_ d
 		}
 	}
 	return whole, current != nil && rested(whole)
+}
+
+// trailsFar reports whether a chain that a recent pass can bring up to the watermarks is nearly a minute behind one.
+func (p *pacer) trailsFar(shown *chain) bool {
+	const far = history.Minute - 1
+	tip := shown.tip()
+	return shown.whole() && (tip.settled+far <= p.settled.Window() || tip.final+far <= p.final.Window())
 }
 
 // headIsDue is for large windows, whose head has its own turns.

@@ -18,7 +18,8 @@ const (
 	// tickEvery is how often the stage looks at the control state.
 	tickEvery = 250 * time.Millisecond
 	// A large cluster's judge takes hundreds of megabytes. If flows are being refused for want of them, it frees them for giveWayFor.
-	giveWayFor = 10 * time.Second
+	// It then has to read all again, so it does that only once in giveWayEvery, unless the node is over its limit.
+	giveWayFor, giveWayEvery = 10 * time.Second, 5 * time.Minute
 	// A question waits only if a newer view is expected within worthWaiting, and for longestWait at most.
 	// After one has waited in vain, none does for waitAgainAfter.
 	worthWaiting, longestWait, waitAgainAfter = 300 * time.Millisecond, 750 * time.Millisecond, 2 * time.Second
@@ -28,6 +29,8 @@ const (
 	// checkAfter at least. If it has given none for helpAfter, or only one that is helpFor old, they judge for helpFor. One that is just slow they can't help.
 	aloneRows                      = 200_000
 	checkAfter, helpAfter, helpFor = 5 * time.Second, 30 * time.Second, 5 * time.Minute
+	// A follower that has just started waits firstCopyWithin for a view before it judges.
+	firstCopyWithin = time.Second
 )
 
 // Cluster is the rest of the cluster, as one node sees it. Its methods are safe from any goroutine.
@@ -51,6 +54,9 @@ type Role struct {
 	// Led says that the group has a leader, and Missing that the cluster has yet to make it.
 	Led, Missing bool
 }
+
+// follows reports whether the node has a replica, and another leads.
+func (r Role) follows() bool { return r.Led && r.Machine != nil && !r.Machine.leading.Load() }
 
 // A Stage is one node's part in judging. Its methods are safe from any goroutine.
 type Stage struct {
@@ -99,6 +105,11 @@ func (s *Stage) standsBy(role Role, now time.Duration) bool {
 	if role.Machine != nil && role.Machine.leading.Load() { // A lead that a stall has cost often comes back in seconds.
 		b.helpUntil = now + helpAfter
 	}
+	if v == nil && s.runner == nil && role.follows() { // The leader's first view says whether there is any work for it.
+		b.since = cmp.Or(b.since, now)
+		s.seek(Need{})
+		return now < b.since+firstCopyWithin
+	}
 	if v == nil || v.Rows <= b.rows || !role.Led || now < b.helpUntil {
 		b.since = 0
 		return false
@@ -119,12 +130,17 @@ type waiter struct {
 	// after is the number of the last whole pass that began before it came.
 	after uint64
 	// old, unless nil, is a view so old that any other will do.
-	old  *View
-	done func(*View)
+	old *View
+	// firstMarks means that it waits for a view that has any watermarks.
+	firstMarks bool
+	done       func(*View)
 }
 
 // takes reports whether a view ends the wait. One from a later pass is as new as the shards were, however new the need.
 func (w *waiter) takes(v *View) bool {
+	if w.firstMarks {
+		return !v.lacksFirstMarks(w.need)
+	}
 	return w.old != nil && v != w.old || v.satisfies(w.need) || v.satisfies(Need{Settled: w.need.Settled, Final: w.need.Final}) && v.pass > w.after
 }
 
@@ -173,7 +189,8 @@ func (s *Stage) Outages(need Need, done func(*View)) {
 	}
 	// Very large windows are judged without pause, and a pass outlasts any wait.
 	ceaseless := view != nil && view.Rows > s.standby.rows && (own || now-time.Duration(s.standby.copiedAt.Load()) < tickEvery)
-	waits := !satisfied && !ceaseless && now >= s.waitFrom && (soon || w.old != nil)
+	w.firstMarks = view.lacksFirstMarks(need)
+	waits := !satisfied && now >= s.waitFrom && (w.firstMarks || !ceaseless && (soon || w.old != nil))
 	if waits {
 		s.waiters = append(s.waiters, w)
 	}
@@ -270,14 +287,29 @@ func (s *Stage) wake() {
 	}
 }
 
+// giveWay has a node stop judging while it lacks the memory. A follower stays away for as long as it has little, and gets views.
+func (s *Stage) giveWay(role Role, now time.Duration) {
+	memory, r := s.env.Memory(), s.runner
+	mayLeave := s.awayUntil == 0 || now >= s.awayUntil+giveWayEvery || memory.Used > memory.Limit
+	switch {
+	case r != nil && r.dear() && memory.Short() && mayLeave:
+		s.env.Log().Warn("memory is short, so this node stops judging outages for a while")
+		s.awayUntil = now + giveWayFor
+	case now < s.awayUntil && memory.Tight() && role.follows():
+		if v := s.Latest(); v != nil && v.AsOf > s.cluster.Clock().Add(-helpAfter) {
+			s.awayUntil = max(s.awayUntil, now+checkAfter)
+		}
+		if now > time.Duration(s.standby.copiedAt.Load())+checkAfter {
+			s.seek(Need{AsOf: s.cluster.Clock().Add(-checkAfter)})
+		}
+	}
+}
+
 // review has the node judge if it has a replica, or if no node has. Until its first whole pass, the leader's views are better than its own.
 func (s *Stage) review() {
 	s.woken.Store(false)
 	role, now := s.cluster.Role(), s.env.Uptime()
-	if r := s.runner; r != nil && r.dear() && s.env.Memory().Short() {
-		s.env.Log().Warn("memory is short, so this node stops judging outages for a while")
-		s.awayUntil = now + giveWayFor
-	}
+	s.giveWay(role, now)
 	standsBy := s.standsBy(role, now)
 	switch {
 	case role.Machine == nil && !role.Missing, now < s.awayUntil, standsBy:
@@ -286,7 +318,7 @@ func (s *Stage) review() {
 		s.runner = &runner{Stage: s, pacer: newPacer(now), machine: role.Machine, newest: new(store), trunk: chainFrom(new(store), nil)}
 	}
 	r, own, target := s.runner, s.runner, replica.AnyReplica
-	if standsBy || r != nil && role.Led && r.machine != nil && !r.machine.leading.Load() && (r.shown == nil || r.shown.wholeAsOf == 0) {
+	if standsBy || r != nil && role.follows() && (r.shown == nil || r.shown.wholeAsOf == 0) {
 		own, target = nil, replica.Leader
 	}
 	s.mu.Lock()

@@ -47,6 +47,11 @@ type turn struct {
 }
 
 func (t *turn) read() {
+	if p := t.pass; p.catchesUp {
+		p.catchesUp = false
+		t.end(observe.Reading{To: p.tip().end, AsOf: hop.Forever}, t.guarded(func() { p.first.state = p.first.state.CaughtUp() }))
+		return
+	}
 	until, err := t.reuse()
 	from, worker := t.pass.tip().end, t.workers[t.lane]
 	if err != nil || t.cost >= longestTurn || t.limit < t.to && from >= t.limit {

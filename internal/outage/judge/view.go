@@ -82,6 +82,11 @@ func (v *View) satisfies(need Need) bool {
 	return v.Meets(need) && v.WholeAsOf >= need.AsOf && v.GapTo == 0 && (v.Unsaved == 0 || v.Unsaved >= need.Final)
 }
 
+// lacksFirstMarks reports whether a new cluster has got a watermark since the view was made. That takes one short pass, and makes answers stale until then.
+func (v *View) lacksFirstMarks(need Need) bool {
+	return v != nil && v.GapTo == 0 && (v.Settled <= v.Start && need.Settled > v.Start || v.Final <= v.Start && need.Final > v.Start)
+}
+
 // Lacks reports whether outages may be missing from the windows [from, to), however new the view is: they are
 // in a backlog, or their records were deleted to bound the store.
 func (v *View) Lacks(from, to hop.Window) bool {

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -170,6 +171,28 @@ func TestTheScreenLeavesOutOnlyServicesThatAreWell(t *testing.T) {
 	}
 	if found < 40 || deferred < 10 {
 		t.Errorf("%d outages ended, and %d services were never judged", found, deferred)
+	}
+}
+
+func TestAStateThatHasCaughtUpGoesOnAlike(t *testing.T) {
+	f := newFleet(t, 60, 5)
+	f.share = faults
+	screened := f.state(t, 5)
+	caughtUp, found := screened, 0
+	for at := first + 5; at < first+40; at++ {
+		in := f.input(t, at, outage.Settled)
+		screened, caughtUp = screened.Step(in), caughtUp.Step(in)
+		if got, want := fmt.Sprint(caughtUp.Ongoing(), caughtUp.Ended()), fmt.Sprint(screened.Ongoing(), screened.Ended()); got != want {
+			t.Fatalf("after %d windows it has other outages", at-first)
+		}
+		if found += len(screened.Ended()); at%7 == 0 {
+			caughtUp = caughtUp.CaughtUp()
+		}
+	}
+	var got, want bytes.Buffer
+	err := errors.Join(caughtUp.CaughtUp().Encode(&got, compat.Newest), screened.CaughtUp().Encode(&want, compat.Newest))
+	if err != nil || found == 0 || caughtUp.Deferred() >= 7 || screened.Deferred() < 30 || !bytes.Equal(got.Bytes(), want.Bytes()) {
+		t.Errorf("after %d outages the books have %d and %d bytes, with %v", found, got.Len(), want.Len(), err)
 	}
 }
 

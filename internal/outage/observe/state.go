@@ -142,6 +142,39 @@ func (b *State) Step(in *Input) *State {
 	return next
 }
 
+// Deferred counts the inputs that the state keeps, because some service has only been screened for them.
+func (b *State) Deferred() int {
+	if b == nil {
+		return 0
+	}
+	return len(b.deferred)
+}
+
+// CaughtUp returns the same state with those judged. A step does that by itself once they are too many, and then takes as long as all their final ones.
+func (b *State) CaughtUp() *State {
+	if b.Deferred() == 0 {
+		return b
+	}
+	next, last, crowded := *b, b.deferred[len(b.deferred)-1], b.crowded()
+	next.services, next.deferred = nil, nil
+	cuts := divide(last.in.count, len(b.services), func(service int) uint32 { return uint32(service) })
+	for _, services := range inParts(cuts, func(from, to int) []service {
+		t := &stepping{deferred: b.deferred, inFull: true, crowded: crowded, scratch: scratches.Get().(*scratch)}
+		defer t.release()
+		for _, s := range b.services[from:to] {
+			if s.screen == nil {
+				t.services = append(t.services, s)
+			} else {
+				t.step(s, new(last.shareOf(s.Name)))
+			}
+		}
+		return t.services
+	}) {
+		next.services = append(next.services, services...)
+	}
+	return &next
+}
+
 // among returns those of a sorted list that go with an input's parties [from, to). The first and the last party bound nothing.
 func among[T any](list []T, name func(T) Name, in *Input, from, to int) []T {
 	place := func(party int) int {
@@ -226,6 +259,8 @@ func (s *scratch) release() {
 // stepping makes a part of a state. The last deferred input is the one to take in.
 type stepping struct {
 	deferred []recalled
+	// inFull means that no service is screened.
+	inFull   bool
 	services []service
 	ended    []outage.Record
 	*scratch
@@ -255,7 +290,7 @@ func (t *stepping) lacksAddress(in *Input, p party) bool {
 
 // tryStep adds a service as it is after its share of the input, unless it is forgotten.
 func (t *stepping) tryStep(s service, own *share) {
-	in, mayDefer := own.in, len(t.deferred) <= maxDeferred
+	in, mayDefer := own.in, len(t.deferred) <= maxDeferred && !t.inFull
 	if s = t.makeRoom(s); t.full && own.hasCalls() || t.sums && own.isSummed() {
 		s.judged = s.doubting(Doubt{From: in.At, To: in.End})
 	}

@@ -1,0 +1,106 @@
+package judge
+
+import (
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/internal/cluster/platform"
+	"github.com/leasemap/leasemap/internal/count/history"
+)
+
+// newLargeRig has windows that only the leader judges, and that take so long to read.
+func newLargeRig(t *testing.T, cost time.Duration) *rig {
+	r := newRig(t, 30)
+	r.cost = cost
+	for _, n := range r.nodes {
+		n.stage.standby.rows = 0
+	}
+	return r
+}
+
+func TestANewLeaderReadsEachWindowOnceAndDoesNotRest(t *testing.T) {
+	r := newLargeRig(t, 400*time.Millisecond)
+	n := r.nodes[1]
+	r.Run(5 * time.Minute)
+	stored := n.machine.store.Load()
+	r.RunUntil(2*saveEvery, func() bool { return n.machine.store.Load() != stored }) // Few windows that it reads are then final.
+	r.nodes[0].machine.Lead(false)
+	n.machine.Lead(true)
+	n.reads = 0
+	began, from := r.Elapsed(), n.machine.store.Load().End
+	r.RunUntil(time.Minute, func() bool { return n.stage.runner != nil && n.stage.runner.shown != nil })
+	if took, owed := r.Elapsed()-began, int(r.window()+1-from); n.reads > owed || took > time.Duration(owed)*r.cost+tickEvery {
+		t.Errorf("it read %d times in %v, for %d windows", n.reads, took, owed)
+	}
+}
+
+func TestAFollowerThatRestartsLeavesLargeWindowsToTheLeaderAtOnce(t *testing.T) {
+	r := newLargeRig(t, 100*time.Millisecond)
+	r.Run(time.Minute)
+	n := r.nodes[1]
+	n.stage.Close()
+	n.stage, n.reads = New(rigEnv{n.Env, n}, n), 0
+	n.stage.standby.rows = 0
+	n.stage.Start()
+	if r.Run(time.Minute); n.reads > 0 || n.ask() == nil {
+		t.Errorf("it read %d times", n.reads)
+	}
+}
+
+func TestNoQuestionGetsAViewFromBeforeANewClustersFirstWatermarks(t *testing.T) {
+	r := newRig(t, 0)
+	r.cost, r.stalled = 100*time.Millisecond, 0
+	for _, n := range r.nodes {
+		n.stage.standby.rows = 0
+	}
+	for _, n := range r.nodes {
+		r.Run(time.Second)
+		n.ask()
+	}
+	r.stalled = never
+	need := Need{Settled: r.View().SettledBefore.Window(), Final: r.View().FinalBefore.Window()}
+	got := make([]*View, len(r.nodes))
+	for i, n := range r.nodes {
+		n.stage.Outages(need, func(v *View) { got[i] = v })
+	}
+	r.Run(time.Second)
+	for i, v := range got {
+		if v == nil || v.Final+history.Minute < need.Final || v.Settled+history.Minute < need.Settled {
+			t.Errorf("node %d gave %+v for %+v", i, v, need)
+		}
+	}
+}
+
+func TestALeaderThatStaysShortOfMemoryDoesNotKeepStartingAgain(t *testing.T) {
+	r := newRig(t, 30)
+	r.cost = 100 * time.Millisecond
+	r.Run(time.Minute)
+	for _, name := range []string{"0", "1"} {
+		r.Node(name).SetMemory(platform.Memory{Limit: 16 << 26, Used: 15 << 26})
+	}
+	r.Run(time.Minute)
+	leader, follower := r.nodes[0], r.nodes[1]
+	began := leader.stage.runner
+	follower.reads = 0
+	r.wantLiveOutage(2500 * time.Millisecond)
+	if r.Run(2 * time.Minute); began == nil || leader.stage.runner != began || follower.reads > 0 {
+		t.Errorf("the leader has dropped its work, or the follower has read %d times", follower.reads)
+	}
+}
+
+func TestWhileNothingBecomesFinalTheHeadIsLeftFewWindowsToJudge(t *testing.T) {
+	r := newLargeRig(t, 300*time.Millisecond)
+	r.Run(2 * time.Minute)
+	r.stalled = r.window()
+	often, checks := 0, 0
+	for ; checks < 180; checks++ {
+		r.Run(10 * time.Second)
+		if shown := r.nodes[0].stage.runner.shown; shown.tip().state.Deferred() > keptLinks+2*mostUnjudged {
+			often++
+		}
+	}
+	if often > checks/20 {
+		t.Errorf("it kept too many inputs in %d of %d windows", often, checks)
+	}
+	r.wantLiveOutage(3 * time.Second)
+}
