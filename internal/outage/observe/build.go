@@ -192,7 +192,7 @@ func (b *builder) addRun(own run) {
 		if c.boxes == nil && c.ends == nil {
 			c = b.intendedPath(p)
 		}
-		if len(b.rows) == cap(b.rows) {
+		if cap(b.rows)-len(b.rows) < len(b.rows)/16 { // Append would copy them five times over.
 			b.rows = slices.Grow(b.rows, len(b.rows))
 		}
 		if n := (outage.Count{Calls: r.Flows, Bad: r.Failed}); p.Parked {
@@ -200,6 +200,9 @@ func (b *builder) addRun(own run) {
 		} else {
 			b.add(p, &c, r.Caller, n)
 		}
+	}
+	if kept && len(b.direct) == cap(b.direct) {
+		b.direct = slices.Grow(b.direct, len(b.direct))
 	}
 	if kept {
 		b.direct, *b.named.At(p.Callee) = append(b.direct, own), true

@@ -2,6 +2,7 @@ package observe
 
 import (
 	"encoding/binary"
+	"slices"
 	"sort"
 	"strings"
 	"sync"
@@ -136,13 +137,20 @@ type packedRows []byte
 const signalBits, relayFlag, releasedFlag, detailedFlag, parkedFlag = 7, 8, 16, 32, 64
 
 func (p packedRows) with(r *row) packedRows {
-	detailed := r.via|r.behind != 0 || r.port|r.relayPort != 0
-	p = append(p, byte(uint64(r.signal)|packed.Bit(r.relay)*relayFlag|packed.Bit(r.released)*releasedFlag|packed.Bit(detailed)*detailedFlag|packed.Bit(r.parked)*parkedFlag))
-	if p = binary.LittleEndian.AppendUint32(p, r.caller); detailed {
-		p = binary.LittleEndian.AppendUint64(p, uint64(r.via)|uint64(r.behind)<<32)
-		p = binary.LittleEndian.AppendUint32(p, uint32(r.port)|uint32(r.relayPort)<<16)
+	const mostBytes = 17 + 2*binary.MaxVarintLen64
+	if cap(p)-len(p) < mostBytes {
+		p = slices.Grow(p, len(p)+mostBytes)
 	}
-	return binary.AppendUvarint(binary.AppendUvarint(p, uint64(r.Calls)), uint64(r.Bad))
+	own, n := (*[mostBytes]byte)(p[len(p):len(p)+mostBytes]), 5
+	detailed := r.via|r.behind != 0 || r.port|r.relayPort != 0
+	own[0] = byte(uint64(r.signal) | packed.Bit(r.relay)*relayFlag | packed.Bit(r.released)*releasedFlag | packed.Bit(detailed)*detailedFlag | packed.Bit(r.parked)*parkedFlag)
+	if binary.LittleEndian.PutUint32(own[1:], r.caller); detailed {
+		binary.LittleEndian.PutUint64(own[5:], uint64(r.via)|uint64(r.behind)<<32)
+		binary.LittleEndian.PutUint32(own[13:], uint32(r.port)|uint32(r.relayPort)<<16)
+		n = 17
+	}
+	n += binary.PutUvarint(own[n:], uint64(r.Calls))
+	return p[:len(p)+n+binary.PutUvarint(own[n:], uint64(r.Bad))]
 }
 
 // leastRowBytes is the size of the smallest.

@@ -52,7 +52,7 @@ func (b *builder) packRows(places *hop.PerService[index], viaPlaces []index) {
 		p.sums.reset(len(b.parties))
 		for service := from; service < to; service++ {
 			p.gather(b, places, viaPlaces, rows.of(service), runs.of(service))
-			p.pack(index(service))
+			p.pack(index(service), len(b.parties))
 			b.starts[service+1].rows = uint32(len(p.rows))
 		}
 		return p
@@ -81,6 +81,9 @@ type packing struct {
 	sums       callerSums
 	own, alike []row
 	keys       []uint64
+	placeMask  uint64
+	// touched keeps the loads that warm the cache from being optimized away.
+	touched int64
 }
 
 var packings = sync.Pool{New: func() any { return new(packing) }}
@@ -98,51 +101,79 @@ func (p *packing) gather(b *builder, places *hop.PerService[index], viaPlaces []
 			r.behind = places.Get(s) + plus
 		}
 	}
+	for _, at := range runs { // Likewise.
+		p.touched += b.direct[at].rows[0].Flows + int64(b.direct[at].path.Port)
+	}
 	for _, at := range runs {
 		own := &b.direct[at]
 		byPort, port := own.path.Kind == hop.Failure, cmp.Or(own.path.Port, scanned)
-		for _, r := range own.rows {
+		for i := range own.rows {
+			r := &own.rows[i]
 			if r.Flows <= 0 || r.Caller.Middlebox() {
 				continue
 			}
-			caller, n := places.Get(r.Caller.Service()), outage.Count{Calls: r.Flows, Bad: r.Failed}
-			if byPort { // These move from the row that has no port.
-				p.own = append(p.own, row{Count: n, caller: caller, port: port})
-				n = outage.Count{Calls: -n.Calls, Bad: -n.Bad}
+			caller := places.Get(r.Caller.Service())
+			sum := p.sums.of(caller)
+			switch {
+			case !byPort:
+				sum.Calls, sum.Bad = sum.Calls+r.Flows, sum.Bad+r.Failed
+				continue
+			case sum.port == 0:
+				sum.port, sum.atPort = port, outage.Count{Calls: r.Flows, Bad: r.Failed}
+			default:
+				p.own = append(p.own, row{Count: outage.Count{Calls: r.Flows, Bad: r.Failed}, caller: caller, port: port})
 			}
-			p.sums.add(caller, n)
+			sum.Calls, sum.Bad = sum.Calls-r.Flows, sum.Bad-r.Failed // These move from the row that has no port.
 		}
 	}
 }
 
-// pack adds the service in hand.
-func (p *packing) pack(service index) {
-	// A key has a row's signal, its caller, and then its place.
-	const placeBits, callerBits = 31, 30
-	keyOf := func(s signal, caller index) uint64 { return uint64(max(s, entries))<<callerBits | uint64(caller) }
+// sortOwn gives the service in hand its keys. Each has a row's signal and caller, which keyOf gives, then so many bits, which end in its place.
+func (p *packing) sortOwn(service index, parties int) (low int) {
+	placeBits, behindBits := bits.Len(uint(len(p.own))), bits.Len(uint(parties))
+	if bits.Len64(keyOf(signals, index(parties)))+behindBits+placeBits > 64 { // They only spare addSums its sort.
+		behindBits = 0
+	}
 	p.keys = slices.Grow(p.keys[:0], len(p.own))[:len(p.own)]
 	for i := range p.own {
-		p.own[i].service = service
-		p.keys[i] = keyOf(p.own[i].signal, p.own[i].caller)<<placeBits | uint64(i)
+		r := &p.own[i]
+		r.service = service
+		p.keys[i] = (keyOf(r.signal, r.caller)<<behindBits|uint64(r.behind)%(1<<behindBits))<<placeBits | uint64(i)
 	}
+	slices.Sort(p.keys)
+	p.placeMask = 1<<placeBits - 1
+	return behindBits + placeBits
+}
+
+func keyOf(s signal, caller index) uint64 {
+	return uint64(max(s, entries))*(hop.MaxServices+1) + uint64(caller)
+}
+
+// pack adds the service in hand.
+func (p *packing) pack(service index, parties int) {
+	low := p.sortOwn(service, parties)
 	keys := p.keys
-	slices.Sort(keys)
 	packAlike := func(alike []row) {
-		for first := keys[0] >> placeBits; len(keys) > 0 && keys[0]>>placeBits == first; keys = keys[1:] {
-			alike = append(alike, p.own[keys[0]%(1<<placeBits)])
+		for first := keys[0] >> low; len(keys) > 0 && keys[0]>>low == first; keys = keys[1:] {
+			alike = append(alike, p.own[keys[0]&p.placeMask])
 		}
 		p.addSums(alike)
 		p.alike = alike[:0]
 	}
-	for caller, n := range p.sums.drain {
-		key := keyOf(flows, caller)
-		for len(keys) > 0 && keys[0]>>placeBits < key {
+	direct := [2]row{{service: service}, {service: service}}
+	for caller, sum := range p.sums.drain {
+		key, own := keyOf(flows, caller), direct[:1+packed.Bit(sum.port != 0)]
+		direct[0].caller, direct[0].Count = caller, sum.Count
+		direct[1].caller, direct[1].Count, direct[1].port = caller, sum.atPort, sum.port
+		for len(keys) > 0 && keys[0]>>low < key {
 			packAlike(p.alike)
 		}
-		if r := (row{Count: n, service: service, caller: caller}); len(keys) > 0 && keys[0]>>placeBits == key {
-			packAlike(append(p.alike, r))
-		} else if n.Calls > 0 {
-			p.rows, p.count = p.rows.with(&r), p.count+1
+		if len(keys) > 0 && keys[0]>>low == key {
+			packAlike(append(p.alike, own...))
+			continue
+		}
+		for i := range own {
+			p.add(&own[i])
 		}
 	}
 	for len(keys) > 0 {
@@ -150,9 +181,16 @@ func (p *packing) pack(service index) {
 	}
 }
 
-// callerSums adds up counts by the caller's place, and gives them back in order with no sort.
+// A callerSum has a plain caller's direct flows: those that failed at one port, unless that is 0, and those with no port.
+type callerSum struct {
+	outage.Count
+	atPort outage.Count
+	port   uint16
+}
+
+// callerSums has those by the caller's place, and gives them back in order with no sort.
 type callerSums struct {
-	counts []outage.Count
+	counts []callerSum
 	// used has a bit for each count, and usedWords one for each word of those.
 	used, usedWords []uint64
 }
@@ -160,29 +198,28 @@ type callerSums struct {
 // reset makes room for so many callers. All counts are zero after a drain.
 func (s *callerSums) reset(callers int) {
 	if len(s.counts) < callers {
-		s.counts, s.used = make([]outage.Count, callers+callers/8), make([]uint64, (callers+callers/8)/64+1)
+		s.counts, s.used = make([]callerSum, callers+callers/8), make([]uint64, (callers+callers/8)/64+1)
 	}
 	s.usedWords = make([]uint64, callers/(64*64)+1)
 }
 
-func (s *callerSums) add(caller index, n outage.Count) {
-	sum := &s.counts[caller]
-	sum.Calls, sum.Bad = sum.Calls+n.Calls, sum.Bad+n.Bad
+func (s *callerSums) of(caller index) *callerSum {
 	s.used[caller/64] |= 1 << (caller % 64)
 	s.usedWords[caller/(64*64)] |= 1 << (caller / 64 % 64)
+	return &s.counts[caller]
 }
 
 // drain yields all that were added to, and empties them.
-func (s *callerSums) drain(yield func(index, outage.Count) bool) {
+func (s *callerSums) drain(yield func(index, *callerSum) bool) {
 	for i := range s.usedWords {
 		for words := &s.usedWords[i]; *words != 0; *words &= *words - 1 {
 			word := i*64 + bits.TrailingZeros64(*words)
 			for used := &s.used[word]; *used != 0; *used &= *used - 1 {
 				caller := word*64 + bits.TrailingZeros64(*used)
-				if !yield(index(caller), s.counts[caller]) {
+				if !yield(index(caller), &s.counts[caller]) {
 					return
 				}
-				s.counts[caller] = outage.Count{}
+				s.counts[caller] = callerSum{}
 			}
 		}
 	}
@@ -190,21 +227,30 @@ func (s *callerSums) drain(yield func(index, outage.Count) bool) {
 
 // addSums takes the rows of one service, signal and caller.
 func (p *packing) addSums(rows []row) {
-	if len(rows) > 2 || len(rows) == 2 && rows[0].compare(&rows[1]) > 0 {
-		slices.SortFunc(rows, func(a, b row) int { return a.compare(&b) })
+	for i := 1; i < len(rows); i++ {
+		if rows[i-1].compare(&rows[i]) > 0 {
+			slices.SortFunc(rows, func(a, b row) int { return a.compare(&b) })
+			break
+		}
 	}
 	for i := range rows {
-		r := &rows[i]
-		switch {
-		case i+1 < len(rows) && r.compare(&rows[i+1]) == 0:
+		if r := &rows[i]; i+1 < len(rows) && r.compare(&rows[i+1]) == 0 {
 			rows[i+1].Calls, rows[i+1].Bad = rows[i+1].Calls+r.Calls, rows[i+1].Bad+r.Bad
 			rows[i+1].parked = rows[i+1].parked && r.parked
-		case r.Calls > 0 || r.signal == answered:
-			p.rows, p.count = p.rows.with(r), p.count+1
-			if n := len(p.released); r.released && (n == 0 || p.released[n-1] != r.service) {
-				p.released = append(p.released, r.service)
-			}
+		} else {
+			p.add(r)
 		}
+	}
+}
+
+// add takes the next row, unless it says nothing.
+func (p *packing) add(r *row) {
+	if r.Calls <= 0 && r.signal != answered {
+		return
+	}
+	p.rows, p.count = p.rows.with(r), p.count+1
+	if n := len(p.released); r.released && (n == 0 || p.released[n-1] != r.service) {
+		p.released = append(p.released, r.service)
 	}
 }
 
