@@ -15,6 +15,8 @@ const (
 	// A chain keeps keptLinks inputs and their states: the 19 windows that a healthy cluster has yet to make final,
 	// and some slack. So hours of open windows take no more memory than minutes do.
 	keptLinks = 32
+	// So many large windows take a minute to read, and pages can't wait for that. A first view has firstLargeLinks, and says that it lacks the rest.
+	firstLargeLinks = 6
 	// While no window becomes final, a recent pass judges those that have left the chain once they are mostUnjudged.
 	// They would otherwise be kept until a step judged them all at once, which may be the head's.
 	mostUnjudged = 6

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/count/history"
 )
@@ -103,4 +104,30 @@ func TestWhileNothingBecomesFinalTheHeadIsLeftFewWindowsToJudge(t *testing.T) {
 		t.Errorf("it kept too many inputs in %d of %d windows", often, checks)
 	}
 	r.wantLiveOutage(3 * time.Second)
+}
+
+func TestANewLeaderOfSlowWindowsPagesBeforeItHasReadThemAll(t *testing.T) {
+	for name, stalledFor := range map[string]time.Duration{"finality is prompt": 0, "it has stood": 10 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			r := newLargeRig(t, time.Second)
+			r.Run(5*time.Minute + 40*time.Second)
+			if stalledFor > 0 {
+				r.stalled = r.window() - 13
+			}
+			r.Run(stalledFor)
+			since, n := r.window()-1, r.nodes[1]
+			r.failing = [][2]hop.Window{{since, since + 8}}
+			r.nodes[0].stage.Close()
+			r.nodes[0].machine.Lead(false)
+			n.machine.Lead(true)
+			r.Run(12 * time.Second)
+			if v := n.ask(); len(v.Ongoing()) != 1 || v.AsOf < r.Clock().Add(-4*time.Second) || !v.Skipped || !v.Lacks(since-20, since) {
+				t.Fatalf("it has %+v with %+v at %v", v.Ongoing(), v.header, r.Clock())
+			}
+			r.Run(45 * time.Second)
+			if v := n.ask(); len(v.Ongoing()) != 1 || v.Ongoing()[0].Since != since || v.Lacks(r.window()-30, r.window()) || v.Skipped != (stalledFor > 0) {
+				t.Fatalf("later it has %+v with %+v at %v", v.Ongoing(), v.header, r.Clock())
+			}
+		})
+	}
 }
