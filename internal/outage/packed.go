@@ -125,6 +125,8 @@ type coder struct {
 	pathCells *slab[cell]
 	// base is the last window other than 0. Each is stored as its distance from that.
 	base hop.Window
+	// lastName stands for all of the next but its caller, unless that says otherwise.
+	lastName Path
 	// totals has the Before of the last cell of each window, by the window's remainder. All paths of a detector have the same.
 	totals [maxCells + 8]Count
 }
@@ -327,11 +329,15 @@ func (c *coder) entry(e *Entry) {
 
 func (c *coder) name(p *Path) {
 	c.string(&p.Caller)
-	c.string(&p.Region)
-	if c.has(p.Via != "" || p.Relay || p.RelayPort != 0) {
+	last := &c.lastName
+	if c.has(!c.reading && (p.Region != last.Region || p.Via != last.Via || p.Relay != last.Relay || p.RelayPort != last.RelayPort)) {
+		c.string(&p.Region)
 		c.string(&p.Via)
 		c.flag(&p.Relay)
 		number(c, &p.RelayPort)
+		*last = *p
+	} else if c.reading {
+		p.Region, p.Via, p.Relay, p.RelayPort = last.Region, last.Via, last.Relay, last.RelayPort
 	}
 }
 

@@ -57,16 +57,26 @@ func (in *Input) path(caller, via index) outage.Path {
 
 // call fills in that of a service's row.
 func (in *Input) call(c *call, service *party, r *row) {
-	if *c = (call{signal: r.signal}); r.signal == entries {
-		c.Path, c.entry = in.path(r.caller, 0), outage.Entry{Path: in.path(r.behind, r.via), Calls: r.Calls}
-		if r.port > 0 {
-			c.entry.Via, c.entry.Onward = splitWay(c.entry.Via, int(r.port))
-		}
-		c.Unwatched, c.MayBeParked = !in.parties[r.caller].Sends, in.parties[r.caller].ReachesParked
-	} else if c.Path, c.Count, c.Port, c.Released = in.path(r.caller, r.via), r.Count, r.port, r.released; r.behind > 0 {
-		c.RejectedAt = in.parties[r.behind-1].Service
+	if *c = (call{signal: r.signal}); r.signal != entries {
+		in.describe(&c.Row, r)
+		c.Declined = r.signal == requests && service.Logs
+		return
 	}
-	c.Relay, c.RelayPort, c.Parked, c.Declined = r.relay, r.relayPort, r.parked, r.signal == requests && service.Logs
+	c.Path, c.entry = in.path(r.caller, 0), outage.Entry{Path: in.path(r.behind, r.via), Calls: r.Calls}
+	if r.port > 0 {
+		c.entry.Via, c.entry.Onward = splitWay(c.entry.Via, int(r.port))
+	}
+	c.Unwatched, c.MayBeParked = !in.parties[r.caller].Sends, in.parties[r.caller].ReachesParked
+	c.Relay, c.RelayPort, c.Parked = r.relay, r.relayPort, r.parked
+}
+
+// describe fills in an empty row from one that is not of entries.
+func (in *Input) describe(own *outage.Row, r *row) {
+	caller := &in.parties[r.caller]
+	own.Caller, own.Region, own.Via, own.Relay, own.RelayPort = caller.Service, caller.Region, in.vias[r.via], r.relay, r.relayPort
+	if own.Count, own.Port, own.Released, own.Parked = r.Count, r.port, r.released, r.parked; r.behind > 0 {
+		own.RejectedAt = in.parties[r.behind-1].Service
+	}
 }
 
 // splitWay returns a way's first n stops, and those after the next as an entry's Onward.
@@ -130,9 +140,19 @@ func (l *layout) of(s *share) *outage.Window {
 	l.entries, l.calls = l.entries[:0], append(l.calls[:0], s.more...)
 	var c call
 	for r := range s.rows.all {
-		if in.call(&c, &s.party, r); len(s.more) == 0 {
+		switch {
+		case len(s.more) == 0 && r.signal == flows && r.behind == 0: // Nearly all are, and so are made in place.
+			rows := &w.Flows.Rows
+			if len(*rows) == cap(*rows) {
+				*rows = slices.Grow(*rows, len(*rows))
+			}
+			*rows = append(*rows, outage.Row{})
+			in.describe(&(*rows)[len(*rows)-1], r)
+		case len(s.more) == 0:
+			in.call(&c, &s.party, r)
 			l.add(&c)
-		} else {
+		default:
+			in.call(&c, &s.party, r)
 			l.calls = append(l.calls, c)
 		}
 	}
