@@ -13,8 +13,8 @@ From cluster version 9 on:
 2. All the leases of one that is gone end at its progress itself, and the time from there to the order is a gap.
 3. The pools of any source that has not ended stay reserved up to the order.
 4. Whenever a plain lease ends, the answer has `retired_plain`, and `retired_at` is after the release.
-5. The word of a source that was retired as gone keeps no lease. If one of its leases ends later, with another source, it is told as it returns.
-6. A sender that returns while it may not yet renew must list, and the cluster renews for it. That is asked only of one that repeats the cluster's id, since any other may never list.
+5. The word of a source that was retired as gone keeps no lease, nor does any source's on what it has left out. If a gone source's lease ends later, with another source, its own retirement is dated again.
+6. A sender that returns while it may not yet renew must list, and the cluster renews for it, from the time that was open to it then. That is asked only of one that repeats the cluster's id, since any other may never list.
 
 ## Tried: ending the plain leases of every source
 

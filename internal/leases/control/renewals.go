@@ -32,7 +32,7 @@ func (c *core) followRetiredSender(r *leaseRequest) {
 	}
 	s := &c.Sources[i]
 	if s.State == api.SourceRetired && s.RetiredAt != 0 && !s.ReleaseOnRetire {
-		// Those may have ended with another source that had sent them too, or by the rules of release 0.6.0, which told nobody.
+		// Those may have ended with another source's listing, or by the rules of release 0.6.0, which told nobody.
 		if end, found := c.table.ImposedEnd(s.Name, s.RetiredAt, !s.RetiredPlain); found {
 			c.dateRetirement(s, end, true)
 		}
@@ -54,7 +54,9 @@ func (c *core) offerRenewal(s *leaseSource) {
 func (c *core) keepForRenewal(s *leaseSource, r *leaseRequest, b *lease.Batch) {
 	if s.RetiredPlain && !s.Renewable && s.stale() && !r.isImported() && !c.beforeScopes() {
 		if plain := b.PlainStarts(); len(plain.Events) > 0 {
-			s.Restated = append(slices.Clip(s.Restated), plain)
+			if s.Restated = append(slices.Clip(s.Restated), plain); !c.beforeTurns() {
+				s.RestatedAt = c.fixedFor(s)
+			}
 		}
 	}
 }
@@ -76,7 +78,7 @@ func (c *core) renewRestated() {
 				}
 			}
 			if len(b.Events) > 0 {
-				c.table.Renew(c.Position, b, s.RetiredAt, s.RetiredThrough, hop.Time(s.Retirements), c.FixedBefore)
+				c.table.Renew(c.Position, b, s.RetiredAt, s.RetiredThrough, hop.Time(s.Retirements), s.RestatedAt, c.FixedBefore)
 			}
 		}
 		s.Restated = waiting

@@ -207,3 +207,108 @@ func TestAnAgentsPoolsStayReservedUpToItsRetirement(t *testing.T) {
 		t.Errorf("the notices are %v", s.Notices)
 	}
 }
+
+func TestTheFirstOfTwoRetiredSendersBringsBackTheLeasesThatEndedWithTheSecond(t *testing.T) {
+	for name, c := range map[string]struct {
+		further string
+		away    int
+	}{"it had got further": {"sched", 20}, "the releases are archived": {"twin", 1500}} {
+		t.Run(name, func(t *testing.T) {
+			d, held := newDesk(t), []api.Event{leased(990, 0, "cart")}
+			s := d.program()
+			d.report(s, held, held, d.now)
+			d.send(api.LeaseRequest{Source: "twin", Events: held})
+			d.keepUp(1, "other", "twin")
+			d.keepUp(30, "other", c.further)
+			d.keepUp(300, "other")
+			d.change(api.Retire, "sched")
+			d.change(api.Retire, "twin")
+			if !d.source("sched").RetiredPlain {
+				t.Error("only the table knows that its leases have ended")
+			}
+			d.keepUp(c.away, "other")
+			d.wantHolders(d.now, "")
+			for range 3 {
+				d.keepUp(5, "other")
+				d.report(s, nil, held, d.now)
+			}
+			d.wantHolders(d.now, "cart")
+		})
+	}
+}
+
+func TestALeaseThatOneSenderLeftOutEndsWhenTheOtherIsRetiredAsGone(t *testing.T) {
+	d, held := newDesk(t), []api.Event{leased(990, 0, "cart"), leased(990, 1, "old")}
+	d.report(d.program(), held, held, d.now)
+	d.send(api.LeaseRequest{Source: "twin", Events: held})
+	d.keepUp(1, "other", "twin")
+	d.keepUp(300, "other")
+	s := d.program()
+	d.report(s, nil, held[:1], d.now)
+	d.wantHolders(d.now, "cart", "old")
+	d.change(api.Retire, "twin")
+	d.wantHolders(d.now, "cart", "")
+}
+
+func TestARenewalThatWaitedTakesNoTimeThatItsSourceCouldNotCorrect(t *testing.T) {
+	d := newDesk(t)
+	s, old := d.program(), leased(990, 0, "old")
+	s.SetLeaseScope(api.LeaseScope{Prefixes: prefixes("10.0.0.0/30")})
+	d.keepUp(1, "lab") // It has no scope.
+	d.keepUp(20, "other")
+	d.report(s, []api.Event{old}, []api.Event{old}, d.now)
+	d.keepUp(300, "other")
+	d.change(api.Retire, "sched")
+	handover := d.now - 100
+	d.report(s, nil, []api.Event{old}, handover-10)
+	next := leased(handover, 0, "new")
+	d.report(s, []api.Event{releaseOf(old, handover), next}, []api.Event{next}, handover+10)
+	for range 10 {
+		d.keepUp(5, "other")
+		d.report(s, nil, []api.Event{next}, d.now)
+	}
+	d.keepUp(1, "other", "lab")
+	d.wantHolders(handover+10, "")
+	d.wantHolders(d.now, "new")
+}
+
+func TestAProgramThatIsRetiredJustAfterARenewalBringsBackItsLeases(t *testing.T) {
+	d := newDesk(t)
+	s, held := d.program(), []api.Event{leased(990, 0, "cart")}
+	labKeepsBehind := func(seconds int) {
+		for range seconds {
+			d.run(1)
+			d.states("lab", d.now-400)
+		}
+	}
+	labKeepsBehind(1)
+	d.report(s, held, held, d.now)
+	labKeepsBehind(300)
+	d.change(api.Retire, "sched")
+	d.report(s, nil, held, d.now)
+	labKeepsBehind(110)
+	d.wantHolders(d.now, "cart")
+	d.change(api.Retire, "sched")
+	for range 5 {
+		d.report(s, nil, held, d.now)
+		labKeepsBehind(100)
+	}
+	d.wantHolders(d.now, "cart")
+}
+
+func TestAProgramIsToldThatAnEarlierRetirementEndedALeaseAsItBegan(t *testing.T) {
+	d := newDesk(t)
+	d.scenario = newScenarioAt(t, compat.First)
+	d.keepUp(5, "other")
+	held := []api.Event{leased(d.now-2, 0, "cart")}
+	d.report(d.program(), held, held, d.now)
+	d.keepUp(300, "other")
+	d.change(api.Retire, "sched")
+	d.version = compat.Second
+	s := d.program()
+	for range 3 {
+		d.keepUp(5, "other")
+		d.report(s, nil, held, d.now)
+	}
+	d.wantHolders(d.now, "cart")
+}

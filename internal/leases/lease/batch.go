@@ -33,8 +33,9 @@ type Batch struct {
 	VouchedBefore hop.Time `cbor:"-"`
 	// Stated is set likewise.
 	Stated Statement `cbor:"-"`
-	// renewed says that the table has made its events, which count from the fixed times of their own addresses.
-	renewed bool
+	// renewed says that the table has made its events, which count from the fixed times of their own addresses, but not before listedAt.
+	renewed  bool
+	listedAt hop.Time
 }
 
 // Kind says what an Event does.

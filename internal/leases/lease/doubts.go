@@ -141,7 +141,7 @@ func (t *Table) fixedFor(b *Batch, e *Event, fixedBefore hop.Time) hop.Time {
 	l := t.doubts.of(b.Source)
 	switch {
 	case b.renewed && e.isLease():
-		return t.doubts.fixed(t.addressOf(b, e), fixedBefore)
+		return max(b.listedAt, t.doubts.fixed(t.addressOf(b, e), fixedBefore))
 	case l == nil:
 		return fixedBefore
 	case !e.isLease():

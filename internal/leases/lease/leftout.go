@@ -32,7 +32,7 @@ func (t *Table) SecondHand(b Batch, stale bool) *Batch {
 // sources had left out, as far as they held only because it might have listed their workloads.
 func (t *Table) EndLeftOut(at Position, listed, leftOut Resync, source string, awaited []string, end hop.Time) {
 	if len(leftOut) > 0 {
-		t.releaseUnsound(at, listed, t.sources.lookup(source), t.oneOf(awaited), end, func(copies []record) bool {
+		t.releaseUnsound(at, listed, t.sources.lookup(source), t.wordOf(awaited), end, func(copies []record) bool {
 			return leftOut[copies[0].fingerprint()]
 		})
 	}

@@ -57,9 +57,11 @@ func (b Batch) SplitRoutes() (others, routes Batch) {
 
 // Renew adds the renewals that a source would send for some PlainStarts. Those from before its retirement get the time of that,
 // and those up to through are shifted. It skips what anything else has ended, and what is too old to tell.
-func (t *Table) Renew(at Position, b Batch, retiredAt, through, shift, fixedBefore hop.Time) {
+//
+// Invariant: none counts before listedAt, which was its source's fixed time as it listed. So whatever that source has sent since can end it in time.
+func (t *Table) Renew(at Position, b Batch, retiredAt, through, shift, listedAt, fixedBefore hop.Time) {
 	listed := b.Events
-	b.Events, b.Cuts, b.renewed = nil, t.moves, !t.BeforeTurns
+	b.Events, b.Cuts, b.renewed, b.listedAt = nil, t.moves, !t.BeforeTurns, listedAt
 	for _, e := range listed {
 		began, last := e.Time, true
 		if e.Time = retiredAt; began >= retiredAt {

@@ -40,6 +40,15 @@ func (t *Table) oneOf(names []string) func(sourceID) bool {
 	return func(id sourceID) bool { return ids[id] }
 }
 
+// A word reports whether a copy of an acquire keeps it, as its source has sent that.
+type word func(record) bool
+
+// wordOf returns that of the named sources.
+func (t *Table) wordOf(names []string) word {
+	among := t.oneOf(names)
+	return func(r record) bool { return among(r.source) }
+}
+
 // NewResync begins the wait for some sources to list again. A route that release 0.4.0 or earlier
 // stored names no source, so no resync ends it.
 func (t *Table) NewResync() Resync {
@@ -106,7 +115,7 @@ func (t *Table) Strike(leases Resync, b *Batch) {
 // It returns those that this one has left out, and that hold all the same. The routes that it had replaced need no resync.
 func (t *Table) EndStale(at Position, listed, replaced Resync, source string, awaited []string, end, fixedBefore hop.Time) Resync {
 	id := t.sources.lookup(source)
-	spared := t.releaseStale(at, listed, id, t.oneOf(awaited), max(end, fixedBefore))
+	spared := t.releaseStale(at, listed, id, t.wordOf(awaited), max(end, fixedBefore))
 	if t.Replaying {
 		return nil
 	}
@@ -119,11 +128,23 @@ func (t *Table) EndStale(at Position, listed, replaced Resync, source string, aw
 }
 
 // ReleaseAll ends the leases that only one source has sent, at a time that is not yet fixed, or as they
-// begin if that is later. The word of the sources that are gone counts for nothing. It returns how many releases that took.
-func (t *Table) ReleaseAll(at Position, source string, gone []string, end hop.Time) int {
+// begin if that is later. The word of the sources that are gone counts for nothing, nor does a source's on what it has left out.
+// It returns how many releases that took, and the gone sources whose leases may be among them.
+func (t *Table) ReleaseAll(at Position, source string, gone []string, leftOut map[string]Resync, end hop.Time) (releases int, bereft map[string]bool) {
 	id, isGone, before := t.sources.lookup(source), t.oneOf(gone), t.Extent()
-	t.releaseStale(at, nil, id, func(other sourceID) bool { return other != id && !isGone(other) }, end)
-	return t.Extent().events - before.events
+	bereft = map[string]bool{}
+	t.releaseStale(at, nil, id, func(r record) bool {
+		if r.source == id {
+			return false
+		}
+		name := t.sources.name(r.source)
+		if isGone(r.source) {
+			bereft[name] = true
+			return false
+		}
+		return !leftOut[name][r.fingerprint()]
+	}, end)
+	return t.Extent().events - before.events, bereft
 }
 
 // ImposedEnd returns the last time, from since on, at which a release that the table has made ends a source's plain lease.
@@ -137,6 +158,10 @@ func (t *Table) ImposedEnd(source string, since hop.Time, unbegun bool) (end hop
 		}
 		records = t.store.appendRecords(records[:0], e.addr, newest, 0, hop.Forever)
 		slices.SortFunc(records, record.compare)
+		beginsThen := func(r record) bool { return r.source == id && r.from == e.time && !r.is(isRelease|isClaim|promised) }
+		if unbegun && slices.ContainsFunc(records, beginsThen) { // It has no tenure.
+			end, found = max(end, since), true
+		}
 		for _, c := range appendTenures(nil, records) {
 			copies := copiesOf(records, c)
 			isOwn := slices.ContainsFunc(copies, func(r record) bool { return r.source == id && !r.is(promised) })
@@ -154,7 +179,7 @@ func (t *Table) ImposedEnd(source string, since hop.Time, unbegun bool) (end hop
 
 // EndResync ends what is stale and names no source, once none is awaited.
 func (t *Table) EndResync(at Position, listed Resync, fixedBefore hop.Time) {
-	t.releaseStale(at, listed, unknownSource, func(id sourceID) bool { return id != unknownSource }, fixedBefore)
+	t.releaseStale(at, listed, unknownSource, func(r record) bool { return r.source != unknownSource }, fixedBefore)
 	if t.Replaying {
 		t.removeStaleRoutes(listed, fixedBefore)
 	} else {
@@ -197,7 +222,7 @@ func (t *routeTable) renewals(listed Resync, source sourceID) map[routeCopy]bool
 	return found
 }
 
-func (t *Table) releaseStale(at Position, listed Resync, source sourceID, others func(sourceID) bool, end hop.Time) Resync {
+func (t *Table) releaseStale(at Position, listed Resync, source sourceID, others word, end hop.Time) Resync {
 	return t.releaseUnsound(at, listed, source, others, end, func(copies []record) bool {
 		return sentBy(copies, func(s sourceID) bool { return s == source })
 	})
@@ -205,7 +230,7 @@ func (t *Table) releaseStale(at Position, listed Resync, source sourceID, others
 
 // releaseUnsound ends the doubted acquires at a source's addresses, unless they are listed or others have
 // sent them. It returns those that the source has left out, and that hold all the same.
-func (t *Table) releaseUnsound(at Position, listed Resync, source sourceID, others func(sourceID) bool, end hop.Time, doubted func(copies []record) bool) Resync {
+func (t *Table) releaseUnsound(at Position, listed Resync, source sourceID, others word, end hop.Time, doubted func(copies []record) bool) Resync {
 	var lifting []record
 	spared := Resync{}
 	t.addEach(func(yield func(record) bool) {
@@ -225,7 +250,7 @@ func (t *Table) releaseUnsound(at Position, listed Resync, source sourceID, othe
 }
 
 // unsoundAmong returns releaseUnsound's releases at one address.
-func (t *Table) unsoundAmong(records []record, listed, spared Resync, source sourceID, others func(sourceID) bool, end hop.Time, doubted func([]record) bool) (releases []record) {
+func (t *Table) unsoundAmong(records []record, listed, spared Resync, source sourceID, others word, end hop.Time, doubted func([]record) bool) (releases []record) {
 	endsLater := listed != nil && !t.Replaying
 	tenures := appendTenures(make([]tenure, 0, usualEvents), records)
 	sound, made := listed.sound(records, tenures, source, others, end, spared), map[eventKey]bool{}
@@ -257,10 +282,10 @@ func (t *Table) unsoundAmong(records []record, listed, spared Resync, source sou
 
 // sound returns, by workload, the tenures that outlast end and are listed or sent by others. A release ends all of its
 // workload's acquires, the sound ones too. It adds to spared those that the source has sent and left out.
-func (l Resync) sound(records []record, tenures []tenure, source sourceID, others func(sourceID) bool, end hop.Time, spared Resync) map[string][]tenure {
+func (l Resync) sound(records []record, tenures []tenure, source sourceID, others word, end hop.Time, spared Resync) map[string][]tenure {
 	sound, isOwn := map[string][]tenure{}, func(s sourceID) bool { return s == source }
 	for _, c := range tenures {
-		if r := &records[c.first]; end < c.until && (l[r.fingerprint()] || sentBy(copiesOf(records, c), others)) {
+		if r := &records[c.first]; end < c.until && (l[r.fingerprint()] || slices.ContainsFunc(copiesOf(records, c), others)) {
 			sound[string(r.workload)] = append(sound[string(r.workload)], c)
 			own := *r
 			if own.source = source; !l[own.copyFingerprint()] && sentBy(copiesOf(records, c), isOwn) {

@@ -136,7 +136,7 @@ func (b Batch) WithoutStartsBefore(before hop.Time) *Batch {
 // EndUnconfirmed ends those of a source's that are not listed, as they begin.
 func (t *Table) EndUnconfirmed(at Position, unconfirmed, listed Resync, source string, fixedBefore hop.Time) {
 	id, still := t.sources.lookup(source), t.StillUnconfirmed(unconfirmed, source)
-	t.releaseUnsound(at, listed, id, func(sourceID) bool { return false }, fixedBefore, func(copies []record) bool {
+	t.releaseUnsound(at, listed, id, func(record) bool { return false }, fixedBefore, func(copies []record) bool {
 		return still[copies[0].fingerprint()]
 	})
 	t.withdrawStaleRoutes(listed, id, fixedBefore, func(c routeCopy) bool { return still[c.fingerprint()] })
