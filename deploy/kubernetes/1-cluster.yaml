@@ -161,7 +161,7 @@ spec:
             timeoutSeconds: 5
             failureThreshold: 30
           resources:
-            requests: { cpu: "1", memory: 2Gi }
+            requests: { cpu: "1", memory: 4Gi }
           securityContext:
             allowPrivilegeEscalation: false
             readOnlyRootFilesystem: true
