@@ -15,7 +15,7 @@ const (
 
 // A throttle takes slots from a gate while the answers of all regions are slow. Nearly all the work for such an answer is
 // other nodes', so the gate's turns don't bound it, and a node that refuses its part wastes all the others'. Like TCP's
-// window, the limit falls once in a round trip. The zero value takes no slot. journal/refusing-at-the-asker.md has the figures.
+// window, the limit falls once in a round trip. The zero value takes no slot. journal/what-a-question-costs.md has the figures.
 type throttle struct {
 	// limit is 0 while the gate has all its slots. Only the questions that entered since it last fell tell how that has worked.
 	limit int
