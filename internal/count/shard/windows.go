@@ -14,6 +14,9 @@ import (
 // A Windows question stops after the step that takes it past maxWindowRows, or after maxWindowSteps that have rows.
 const maxWindowRows, maxWindowSteps = 20_000, 360
 
+// A path has about rowsOfPath in a large window of one shard.
+const rowsOfPath = 6
+
 // WindowRows has every row of one window, or of one hour, with its port and target.
 type WindowRows struct {
 	At    hop.Window
@@ -60,7 +63,7 @@ func (r *reading) window(q Question, at hop.Window) (WindowRows, error) {
 	filter.Callees = q.Callees
 	r.piece.Reset()
 	if rows, once := r.listsOnce(q, at); once {
-		records, w.Rows = records[1:len(records)-1], bulk.Make[WindowRow](rows)
+		records, w.Rows, w.Paths = records[1:len(records)-1], bulk.Make[WindowRow](rows), bulk.Make[collapse.Path](rows/rowsOfPath)
 		if enough := q.enough(); enough != nil {
 			r.piece.Bound(func(summed int) bool { return enough(len(w.Rows) + summed) })
 		}

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"sync"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -30,7 +29,7 @@ type lists struct {
 	order        [2][]uint32
 }
 
-var spareLists = sync.Pool{New: func() any { return new(lists) }}
+var spareLists spares[lists]
 
 // A run has some of a shard's rows that share their path.
 type run struct {
@@ -100,7 +99,7 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 		relays: map[[2]hop.ServiceID]bool{}, refusedPorts: map[[2]hop.ServiceID]int{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{}, doorways: map[hop.ServiceID]*doorway{},
 		ports: map[[2]hop.ServiceID][]uint16{}, entered: map[[2]hop.ServiceID][]uint16{}, beyond: map[hop.ServiceID]intendedPath{}, onward: map[collapse.Path][2]int{},
 	}
-	spare := spareLists.Get().(*lists)
+	spare := spareLists.get()
 	b.lists, b.rows = *spare, spare.spareRows
 	for own := range runsOf(windows) {
 		b.survey(own)
@@ -114,7 +113,7 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 	clear(b.direct)
 	clear(b.byIP)
 	*spare = lists{b.rows[:0], b.direct[:0], b.byIP[:0], b.order}
-	spareLists.Put(spare)
+	spareLists.put(spare)
 	return silentBox
 }
 

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math/bits"
 	"slices"
-	"sync"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/packed"
@@ -48,7 +47,7 @@ func (b *builder) packRows(places *hop.PerService[index], viaPlaces []index) {
 	}
 	cuts := divide(int(before[len(b.parties)]), len(b.parties), func(party int) uint32 { return before[party] })
 	parts, size := inParts(cuts, func(from, to int) *packing {
-		p := packings.Get().(*packing)
+		p := packings.get()
 		p.sums.reset(len(b.parties))
 		for service := from; service < to; service++ {
 			p.gather(b, places, viaPlaces, rows.of(service), runs.of(service))
@@ -67,7 +66,7 @@ func (b *builder) packRows(places *hop.PerService[index], viaPlaces []index) {
 		}
 		b.Input.rows, b.count, b.released = append(b.Input.rows, p.rows...), b.count+p.count, append(b.released, p.released...)
 		p.rows, p.count, p.released = p.rows[:0], 0, nil
-		packings.Put(p)
+		packings.put(p)
 	}
 }
 
@@ -86,7 +85,7 @@ type packing struct {
 	touched int64
 }
 
-var packings = sync.Pool{New: func() any { return new(packing) }}
+var packings spares[packing]
 
 // gather takes one service's rows and direct runs in hand.
 func (p *packing) gather(b *builder, places *hop.PerService[index], viaPlaces []index, rows, runs []uint32) {

@@ -128,7 +128,7 @@ func (b *State) Step(in *Input) *State {
 	crowded := b.crowded()
 	cuts := divide(in.count, len(in.parties), func(party int) uint32 { return in.starts[party].rows })
 	for _, t := range inParts(cuts, func(from, to int) *stepping {
-		t := &stepping{deferred: deferred, crowded: crowded, sums: in.hasSums(), scratch: scratches.Get().(*scratch)}
+		t := &stepping{deferred: deferred, crowded: crowded, sums: in.hasSums(), scratch: scratches.get()}
 		defer t.release()
 		t.merge(among(b.services, func(s service) Name { return s.Name }, in, from, to), now.shares(from, to, among(more, func(n Name) Name { return n }, in, from, to)))
 		return t
@@ -159,7 +159,7 @@ func (b *State) CaughtUp() *State {
 	next.services, next.deferred = nil, nil
 	cuts := divide(last.in.count, len(b.services), func(service int) uint32 { return uint32(service) })
 	for _, services := range inParts(cuts, func(from, to int) []service {
-		t := &stepping{deferred: b.deferred, inFull: true, crowded: crowded, scratch: scratches.Get().(*scratch)}
+		t := &stepping{deferred: b.deferred, inFull: true, crowded: crowded, scratch: scratches.get()}
 		defer t.release()
 		for _, s := range b.services[from:to] {
 			if s.screen == nil {
@@ -246,13 +246,13 @@ type scratch struct {
 	packer outage.Packer
 }
 
-var scratches = sync.Pool{New: func() any { return new(scratch) }}
+var scratches spares[scratch]
 
 // release keeps it for another step, unless a huge service has made it too dear to.
 func (s *scratch) release() {
 	const mostRows = 50_000
 	if s.packer.Room()+cap(s.layout.window.Flows.Rows) <= 2*mostRows {
-		scratches.Put(s)
+		scratches.put(s)
 	}
 }
 
