@@ -53,7 +53,10 @@ func (j *judging) noteFacts(o *open) {
 		o.Sure, o.Fresh = true, false
 	}
 	if !o.Recovering {
-		o.Grave = !o.Fresh && (Count{max(o.Recent, bad), bad}).pagingShare(o.Grave) >= criticalShare
+		isGrave := Count{max(o.Recent, bad), bad}.pagingShare(o.Grave) >= criticalShare
+		if o.Grave = isGrave && !o.Fresh; isGrave {
+			o.LastGrave = o.Last
+		}
 	}
 }
 

@@ -61,7 +61,8 @@ func (j *judging) follow(o *open) {
 		return
 	}
 	var cells []cell
-	if members, shown := j.members(o.ID), o.lastShown(); slices.ContainsFunc(members, func(p *path) bool { return p.Last == j.w.At && !p.isBystander(o, shown) }) {
+	members, shown, hidden := j.members(o.ID), o.lastShown(), j.w.of(j.kind).hides(o.Last)
+	if slices.ContainsFunc(members, func(p *path) bool { return p.Last == j.w.At && !p.isBystander(o, shown) && (!hidden || p.hasFailed(o)) }) {
 		cells, _ = summed(members, j.w.At)
 	}
 	if len(cells) > 0 && j.isDark(o) {
@@ -155,6 +156,12 @@ func (p *path) isBystander(o *open, shown cell) bool {
 	}
 	own, usual := from(p.Cells, shown.At), p.usual()
 	return len(own) > 0 && own[0].At == shown.At && isUsual(sum(own), usual) && favours(own[0].Count, usual, level(shown.Count, usual)) >= strong
+}
+
+// hasFailed reports whether a member's calls went wrong with the outage's, or have since shown one. No other says anything of victims that are out of sight.
+func (p *path) hasFailed(o *open) bool {
+	_, evidence := onset(p.Cells, p.usual())
+	return p.Hurt != nil || evidence >= strong || sum(p.Cells).Bad > sum(from(p.Cells, o.Last+1)).Bad
 }
 
 // staysBystander reports whether an outage's cells left out a member's calls before this window's, no other member has called since,

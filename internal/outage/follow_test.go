@@ -96,3 +96,24 @@ func TestACallersMachinesThatWereServedAllAlongEndNoOutageWhoseProbeIsMissing(t 
 		}
 	}
 }
+
+func TestOnlyCallersThatHaveFailedEndAnOutageWhoseProbeIsMissing(t *testing.T) {
+	for name, calls := range map[string]func(n int) []outage.Row{
+		"a slow scraper":       func(n int) []outage.Row { return []outage.Row{row("scraper", int64(n%6/5), 0)} },
+		"a new one":            func(n int) []outage.Row { return []outage.Row{row("other", int64(min(n/30, 1)), 0)} },
+		"its first call fails": func(n int) []outage.Row { return []outage.Row{row("scraper", 1, int64(max(1-n, 0)))} },
+		"a job beside it":      func(n int) []outage.Row { return []outage.Row{row("job", int64(n%150/149), 0), row("scraper", 1, 0)} },
+	} {
+		s := new(scene).flows(60, row("scraper", 1, 0), row("web", 20, 0)).flows(2, row("web", 20, 20))
+		watch := outage.Watch{Missing: []hop.Window{s.now + 1}}
+		for n := range 500 {
+			if s.repeat(1, outage.Window{Flows: signal(calls(n)...), Watch: watch}); !s.pagesAfter() {
+				t.Errorf("%s: no page after %d windows, and %+v has ended", name, n, s.ended)
+				break
+			}
+		}
+		if s.repeat(5, outage.Window{Flows: signal(row("web", 20, 0)), Watch: watch}); s.state.GoesOn() {
+			t.Errorf("%s: it goes on once the victim is served", name)
+		}
+	}
+}

@@ -81,6 +81,8 @@ type Outage struct {
 	Fresh, Recovering bool
 	// Grave means that it goes on, has had the share that pages while it was not fresh, and has not since been shown to have less.
 	Grave bool `cbor:",omitempty"`
+	// LastGrave is the latest window in which it had that share, fresh or not, or 0.
+	LastGrave hop.Window `cbor:",omitempty"`
 	// Held means that it was grave, and that no settled window has shown it to end. Good calls in open ones may be those of an address's next tenant.
 	Held bool
 	// Declined means that its errors are those of a middlebox that tried no backend.

@@ -133,3 +133,14 @@ func TestAnOutageAtAPortThatNeverAnsweredEndsOnceItsCallersAreBack(t *testing.T)
 		t.Errorf("%+v has ended, and %+v goes on", s.ended, s.state.Ongoing())
 	}
 }
+
+// History from before 0.6.0 has no ports, so only the job's own past shows that its port has answered.
+func TestAPortThatOnlyAJobCallsPagesThoughOlderHistoryLacksIt(t *testing.T) {
+	s, failed := new(scene), row("job", 30, 30)
+	for range 3 {
+		s.flows(12, row("job", 30, 0), row("web", 20, 0)).flows(48, row("web", 20, 0))
+	}
+	failed.Port = 5432
+	s.repeat(3, outage.Window{OpenPorts: []uint16{80}, Flows: signal(row("web", 20, 0))})
+	wantPages(t, "its next run fails", s.repeat(4, outage.Window{OpenPorts: []uint16{80}, Flows: signal(failed, row("web", 20, 0))}).ranked("db"), "db")
+}

@@ -242,8 +242,13 @@ func linkOwnFaults(outages []Ranked, ownFaults map[int][]int, link func(cause, e
 
 // mayExplain reports whether an outage is grave enough, and has the times, to be the cause of another.
 func (r *Ranked) mayExplain(effect *Ranked) bool {
-	wasCritical := (effect.Until != 0 || effect.Recovering) && r.Kind != ClosedPort && r.Excuse == NoExcuse && r.share() >= criticalShare
+	wasCritical := (effect.Until != 0 || effect.Recovering) && r.Kind != ClosedPort && r.Excuse == NoExcuse && r.wasGraveFor(effect)
 	return (r.Critical || wasCritical) && lastsFor(r.Until, effect) && !effect.Many && r.Service != effect.Service && effect.follows(r)
+}
+
+// wasGraveFor reports whether an outage has had the share that pages since another began, however mild it has become.
+func (r *Ranked) wasGraveFor(effect *Ranked) bool {
+	return r.share() >= criticalShare || r.LastGrave >= effect.Since
 }
 
 // follows reports whether an outage's latest rise came with any of a cause's, so that a cause whose level shifts goes on explaining it.

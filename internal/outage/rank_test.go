@@ -68,3 +68,12 @@ func TestADeadBackendExplainsOnlyAProxysRefusalsOfItsOwnCalls(t *testing.T) {
 		wantPages(t, name, slices.Concat(backend, box, refusals(c.refused)), c.want...)
 	}
 }
+
+func TestACauseThatGetsMilderGoesOnExplainingAnOutageThatHasEnded(t *testing.T) {
+	db := new(scene).flows(10, row("cart", 1000, 0)).flows(20, row("cart", 1000, 600)).flows(2000, row("cart", 1000, 30))
+	cart := diesAt("web", 11, 14).flows(5, row("web", 100, 0))
+	all := append(db.ranked("db"), outage.Ranked{Record: outage.Record{Service: "cart", Outage: cart.ended[0]}})
+	if wantPages(t, "a mild one", all); len(all) != 2 || all[1].Root {
+		t.Errorf("it has %+v", all)
+	}
+}

@@ -27,7 +27,7 @@ func (j *judging) advanceStretch(o *open) {
 	}
 	for len(o.Stretch) > calmFor {
 		calls := j.Total.minus(o.Stretch[1].Before).Calls
-		if o.Stretch[0].At > o.Since { // The first has machines' good calls that were never counted, so it goes as soon as it may.
+		if o.Stretch[0].At > max(o.Since, o.Shown) { // The first has machines' good calls that were never counted, so it goes as soon as it may.
 			calls -= sum(o.Stretch[1:]).Calls
 		}
 		if len(o.Stretch) <= maxCells && calls < stretchCalls && (len(o.Stretch) <= shortStretch || calls < fewestCalls) {

@@ -1,6 +1,7 @@
 package outage_test
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -227,6 +228,19 @@ func TestACallerThatStopsAsItBeginsToFailPages(t *testing.T) {
 	} {
 		if all := c.s.ranked("db"); len(paging(all)) > 0 != c.pages {
 			t.Errorf("%s: it has %+v", name, all)
+		}
+	}
+}
+
+func TestChecksDoNotDelayThePageOfADecayThatIsDatedEarlier(t *testing.T) {
+	for seed := range uint64(60) {
+		random, checks := rand.New(rand.NewPCG(seed, 9)), row("node:n1", 200, 0)
+		s := new(scene).flows(120, checks, row("web", 10, 0))
+		for n := range 38 {
+			s.flows(1, checks, drawn(random, "web", 10, 0.2*min(float64(n)/20, 1)))
+		}
+		if all := s.ranked("db"); len(paging(all)) != 1 {
+			t.Errorf("seed %d: it has %+v", seed, all)
 		}
 	}
 }
