@@ -61,7 +61,8 @@ func (j *judging) follow(o *open) {
 		return
 	}
 	var cells []cell
-	members, shown, hidden := j.members(o.ID), o.lastShown(), j.w.of(j.kind).hides(o.Last)
+	members, shown := j.members(o.ID), o.lastShown()
+	hidden := j.w.of(j.kind).hides(o.Last) || j.isRejectedForDarkPorts(members)
 	if slices.ContainsFunc(members, func(p *path) bool { return p.Last == j.w.At && !p.isBystander(o, shown) && (!hidden || p.hasFailed(o)) }) {
 		cells, _ = summed(members, j.w.At)
 	}
@@ -158,7 +159,18 @@ func (p *path) isBystander(o *open, shown cell) bool {
 	return len(own) > 0 && own[0].At == shown.At && isUsual(sum(own), usual) && favours(own[0].Count, usual, level(shown.Count, usual)) >= strong
 }
 
-// hasFailed reports whether a member's calls went wrong with the outage's, or have since shown one. No other says anything of victims that are out of sight.
+// isRejectedForDarkPorts reports whether a virtual IP has rejected some members' calls, and no flow of this window got through to a port that those were for.
+func (j *judging) isRejectedForDarkPorts(members []*path) (dark bool) {
+	for i := 0; j.kind == FailedFlows && i < len(members); i++ {
+		if shares(j.w.OpenPorts, members[i].RejectedPorts) {
+			return false
+		}
+		dark = dark || len(members[i].RejectedPorts) > 0
+	}
+	return dark
+}
+
+// hasFailed reports whether a member's calls went wrong with the outage's, or have since shown one. No other says anything of victims that are out of sight, or whose port does not answer.
 func (p *path) hasFailed(o *open) bool {
 	_, evidence := onset(p.Cells, p.usual())
 	return p.Hurt != nil || evidence >= strong || sum(p.Cells).Bad > sum(from(p.Cells, o.Last+1)).Bad

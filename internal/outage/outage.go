@@ -120,7 +120,7 @@ type Victim struct {
 	Tried Count `cbor:",omitzero"`
 	// LastBad is the latest window in which its calls went wrong, until it or its relay has left the outage. It is 0 if not known.
 	LastBad hop.Window `cbor:",omitempty"`
-	// Ports has, in order, up to maxPorts of those at which it has had bad calls: the latest while it goes on, and no strays' beside others.
+	// Ports has, in order, up to maxPorts of those at which it has had bad calls: the latest while it goes on, and no strays' beside others. It also has those that rejected calls were for.
 	Ports []uint16
 	// RejectedAt is the latest virtual IP or proxy at which its calls have failed, if any has.
 	RejectedAt string

@@ -223,10 +223,12 @@ func (c *coder) path(p *path) {
 	number(c, &p.Through.Windows)
 	signed(c, &p.Declined)
 	c.flag(&p.Busy)
-	if c.has(len(p.Ports)+len(p.RecentPorts)+len(p.RejectedAt) > 0 || p.Upstream != 0 || p.Elsewhere != 0 || p.Released != 0 || p.Recent != Count{} || p.Logged != Count{} || p.LoggedAt != 0) {
+	if c.has(len(p.Ports)+len(p.RecentPorts)+len(p.RejectedAt)+len(p.RejectedPorts) > 0 || p.Upstream != 0 || p.Elsewhere != 0 || p.Released != 0 ||
+		p.Recent != Count{} || p.Logged != Count{} || p.LoggedAt != 0) {
 		c.ports(&p.Ports)
 		c.ports(&p.RecentPorts)
 		c.string(&p.RejectedAt)
+		c.ports(&p.RejectedPorts)
 		number(c, &p.Upstream)
 		number(c, &p.Elsewhere)
 		c.window(&p.Released)

@@ -36,6 +36,7 @@ type path struct {
 	// Ports has those at which a member has failed beyond chance, and RecentPorts those of the latest stretch that had any.
 	Ports, RecentPorts []uint16
 	RejectedAt         string
+	RejectedPorts      []uint16
 	Upstream           uint32
 	// Declined is above zero if most of its latest bad calls were declined.
 	Declined int64
@@ -181,6 +182,9 @@ func (j *judging) count(p *path, rows []Row, known *path) bool {
 		if part.Bad > 0 && r.RejectedAt != "" && (rejectedAt == "" || !p.entersBy(r.RejectedAt)) { // Via names a middlebox anyway, and only this a virtual IP.
 			p.RejectedAt, p.Upstream, rejectedAt = r.RejectedAt, r.Upstream, r.RejectedAt
 		}
+		if part.Bad > 0 && r.RejectedPort != 0 && r.RejectedPort != scanned && len(p.RejectedPorts) < maxPorts {
+			p.RejectedPorts = inserted(p.RejectedPorts, r.RejectedPort)
+		}
 		if part.Bad > 0 && r.Released {
 			p.Released = j.w.At
 		}
@@ -273,7 +277,7 @@ func (p *path) clear(n int) {
 func (p *path) drop(n int) {
 	p.Cleared, p.Cells = p.Cells[n-1].At, p.Cells[n:]
 	if len(p.Cells) == 0 {
-		p.Cells, p.RejectedAt, p.Upstream = nil, "", 0
+		p.Cells, p.RejectedAt, p.RejectedPorts, p.Upstream = nil, "", nil, 0
 	}
 }
 

@@ -144,3 +144,17 @@ func TestAPortThatOnlyAJobCallsPagesThoughOlderHistoryLacksIt(t *testing.T) {
 	s.repeat(3, outage.Window{OpenPorts: []uint16{80}, Flows: signal(row("web", 20, 0))})
 	wantPages(t, "its next run fails", s.repeat(4, outage.Window{OpenPorts: []uint16{80}, Flows: signal(failed, row("web", 20, 0))}).ranked("db"), "db")
 }
+
+func TestAnOutageAtAVirtualIPHasThePortThatItsCallsWereFor(t *testing.T) {
+	rejected := row("web", 20, 20)
+	rejected.RejectedAt, rejected.RejectedPort = "vip", 5432
+	for port, pages := range map[uint16]int{9100: 1, 5432: 0} {
+		s := new(scene).flows(60, row("other", 1, 0), row("web", 20, 0)).flows(2, rejected)
+		if got := s.ranked("db")[0].Victims[0].Ports; !slices.Equal(got, []uint16{5432}) {
+			t.Errorf("its victim has the ports %v", got)
+		}
+		if s.repeat(30, outage.Window{OpenPorts: []uint16{port}, Flows: signal(row("other", 1, 0))}); len(paging(s.ranked("db"))) != pages {
+			t.Errorf("once web has given up, and another caller is served at %d, it has %+v", port, s.ranked("db"))
+		}
+	}
+}

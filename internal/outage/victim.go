@@ -160,6 +160,7 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 			victims[0].Ports = p.RecentPorts
 		}
 	}
+	victims[0].Ports = head(inserted(victims[0].Ports, p.RejectedPorts...), maxPorts)
 	served := p.isServed()
 	victims[0].Served = served
 	for _, e := range all.Behind {

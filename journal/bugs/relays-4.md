@@ -6,8 +6,8 @@
 
 **Cause.** A bystander was known only by its calls from the time of the failures.
 
-**Fix.** While a source that went with the last failure is missing, only members that have failed can end an outage.
+**Fix.** While a source that went with the last failure is missing, only members that have failed can end an outage. So it is while nothing gets through to the port for which a virtual IP rejected calls.
 
-**Cost.** With no source missing, such a scraper still ends an outage at a virtual IP whose victims have given up, since those failures have no port.
+**Cost.** If the route has no backend port and no source is missing, such a scraper still ends an outage whose victims have given up.
 
 **Test.** `TestOnlyCallersThatHaveFailedEndAnOutageWhoseProbeIsMissing` in `internal/outage`.

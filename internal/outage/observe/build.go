@@ -373,10 +373,10 @@ func (b *builder) addFlows(p *collapse.Path, c *intendedPath, caller hop.Party, 
 	for _, service := range c.dialled() {
 		port, _ := b.portAt(service, p.Entry.Service(), p.Port)
 		r := b.pathRow(service, caller, port, n)
-		if c.virtualIP != 0 { // Its route says that the port should answer.
-			r.port, r.behind = 0, index(c.virtualIP)+1
+		if c.virtualIP != 0 {
+			r.behind = index(c.virtualIP) + 1
 		}
-		if b.rows = append(b.rows, r); r.port != 0 && n.Bad < n.Calls && p.Entry.KeepsPort() && !c.answered {
+		if b.rows = append(b.rows, r); r.port != 0 && r.behind == 0 && n.Bad < n.Calls && p.Entry.KeepsPort() && !c.answered {
 			b.rows = append(b.rows, row{service: r.service, caller: r.service, signal: answered, port: r.port})
 		}
 	}
@@ -495,6 +495,7 @@ func (b *builder) addRefusals(p *collapse.Path, c *intendedPath, ends []hop.Serv
 	for _, end := range ends {
 		if end != hop.Unattributed && p.Kind != hop.Witness && !b.isOwnPort(p) {
 			r.signal, r.service, r.via, r.behind = refusals, index(end), b.via(c.boxes), index(cmp.Or(c.virtualIP, c.boxes[0]))+1
+			r.port = p.Port
 			b.rows = append(b.rows, r)
 		}
 	}

@@ -205,7 +205,7 @@ func (old recentBackends) recall(in *Input) map[Name][]call {
 		own, backend := outage.Path{Caller: s.Caller.Service, Region: s.Caller.Region, Via: s.Door.Via}, h.Backends[0]
 		whole := outage.Path{Caller: own.Caller, Region: own.Region, Via: cmp.Or(h.By.Via, own.Via)}
 		if !s.OwnPort {
-			more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: whole, Count: s.Count, RejectedAt: s.At, Parked: s.Parked}})
+			more[backend] = append(more[backend], call{signal: refusals, Row: outage.Row{Path: whole, Count: s.Count, RejectedAt: s.At, RejectedPort: s.Door.Port, Parked: s.Parked}})
 		}
 		for _, l := range s.Legs { // Their entries have been counted, and lack only their end.
 			entry := outage.Entry{Path: own, Onward: "\n" + backend.Service}

@@ -63,7 +63,7 @@ func (in *Input) leads(followed func(Name) bool) map[lead]bool {
 func (in *Input) leadOf(owner *party, r *row) lead {
 	var c call
 	in.call(&c, owner, r)
-	return lead{Owner: owner.Name, Dial: dial{Path: c.Path, Port: r.port}}
+	return lead{Owner: owner.Name, Dial: dial{Path: c.Path, Port: c.Port}}
 }
 
 // unowned counts the failures at addresses with no owner. Each lead has the (unattributed) of their region.

@@ -75,7 +75,7 @@ func (in *Input) describe(own *outage.Row, r *row) {
 	caller := &in.parties[r.caller]
 	own.Caller, own.Region, own.Via, own.Relay, own.RelayPort = caller.Service, caller.Region, in.vias[r.via], r.relay, r.relayPort
 	if own.Count, own.Port, own.Released, own.Parked = r.Count, r.port, r.released, r.parked; r.behind > 0 {
-		own.RejectedAt = in.parties[r.behind-1].Service
+		own.RejectedAt, own.RejectedPort, own.Port = in.parties[r.behind-1].Service, r.port, 0 // A route says that the port should answer.
 	}
 }
 
@@ -128,6 +128,9 @@ func (l *layout) screened(s *share) *outage.Window {
 		case requests:
 			signal, r.port = &w.Errors, 0
 		default:
+		}
+		if r.behind > 0 {
+			r.port = 0
 		}
 		key := outage.KeyOf(s.in.partyKeys[r.caller], s.in.viaKeys[r.via], r.relay, r.relayPort)
 		signal.Samples = append(signal.Samples, outage.Sample{Key: key, Count: r.Count, Port: r.port, Released: r.released, Parked: r.parked, Relay: r.relay})
