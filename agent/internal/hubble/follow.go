@@ -278,7 +278,7 @@ func (f *follower) step(now int64, closing bool) error {
 	f.reducer.Nodes = f.progress.addresses
 	f.mu.Unlock()
 
-	f.reducer.Closed, f.reducer.Unsure = watched, v.unsure
+	f.reducer.Closed, f.reducer.Unsure, f.reducer.Sound = watched, v.unsure, v.sound
 	var flows []wire.Flow
 	var missed records.Missed
 	if closing {

@@ -111,8 +111,9 @@ type verdict struct {
 	// The events before complete seem to have come. Those before closed are proven to, or else are Missed.
 	complete, closed int64
 	records.Missed
-	// unsure is the end of the nodes' gaps and wrong clocks.
+	// unsure is the end of the nodes' gaps and wrong clocks, and sound has the nodes with none since the last verdict.
 	unsure int64
+	sound  map[string]bool
 	// dating, unless it is zero, is a record in no total. It is sent to make the notice reach back to its time.
 	dating wire.Flow
 	// stalled says that only a new stream may bring some node's events.
@@ -303,7 +304,7 @@ func (p *progress) takeCount(n *node, seen uint64, busy bool, asked, now int64) 
 
 // judge moves closed on, if it is closing. Its verdict must be spooled before the next is asked for.
 func (p *progress) judge(now int64, closing bool) verdict {
-	var v verdict
+	v := verdict{sound: map[string]bool{}}
 	v.complete, v.stalled = p.await(now)
 	var lacking, skewed []string
 	for name, n := range p.nodes {
@@ -311,6 +312,8 @@ func (p *progress) judge(now int64, closing bool) verdict {
 			lacking = append(lacking, name)
 		} else if n.SkewEnd > p.closed {
 			skewed = append(skewed, name)
+		} else {
+			v.sound[name] = true
 		}
 	}
 	if len(lacking) > 0 {

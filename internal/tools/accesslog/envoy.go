@@ -30,6 +30,8 @@ const (
 	envoyForwarded
 	envoyAuthority
 	envoyServerName
+	envoyDetails
+	envoySent
 	envoyFields
 )
 
@@ -39,6 +41,7 @@ var envoyNames = map[string]int{
 	"downstream_direct_remote_address": envoyPeer, "downstream_local_address": envoyCalled, "upstream_local_address": envoyOwn,
 	"upstream_host": envoyBackend, "upstream_cluster": envoyCluster, "downstream_remote_address": envoyClient,
 	"response_flags": envoyFlags, "grpc_status": envoyGRPC, "x_forwarded_for": envoyForwarded, "authority": envoyAuthority, "requested_server_name": envoyServerName,
+	"response_code_details": envoyDetails, "bytes_sent": envoySent,
 }
 
 type envoyLine [envoyFields]string
@@ -115,9 +118,10 @@ func (p *Parser) istioText(line string) (entry, error) {
 	rest = cutWords(rest, first[:])
 	f[envoyStart], f[envoyProtocol], f[envoyBackend] = strings.TrimPrefix(start, "["), strings.TrimSuffix(first[2], `"`), backend
 	f[envoyStatus], f[envoyFlags] = first[3], first[4]
+	f[envoyDetails], _, _ = strings.Cut(rest, " ")
 	for before := [4]string{}; rest != "" && f[envoyTook] == ""; {
 		if rest[0] == '"' && isDigits(before[0]) && isDigits(before[1]) && isDigits(before[2]) {
-			f[envoyTook] = before[2]
+			f[envoySent], f[envoyTook] = before[1], before[2]
 			f[envoyForwarded], _, _ = strings.Cut(rest[1:], `"`)
 		}
 		copy(before[:], before[1:])
@@ -141,6 +145,11 @@ func (f *envoyLine) has(flags ...string) bool {
 	return false
 }
 
+// timedOutUnanswered reports whether Envoy ended a stream at max_stream_duration with no reply, for which it sets no flag. A long one that has had replies ends so by design.
+func (f *envoyLine) timedOutUnanswered() bool {
+	return f[envoyDetails] == "max_duration_timeout" && f[envoySent] == "0"
+}
+
 // outcome goes by the response flags, since Envoy answers a failed gRPC call with 200, and a reply may break off after its status.
 func (f *envoyLine) outcome(status int64) int64 {
 	switch {
@@ -151,7 +160,7 @@ func (f *envoyLine) outcome(status int64) int64 {
 	case f.has("DC", "DR") && status == noReply:
 		return abandoned(f[envoyBackend] != none || f[envoyCluster] != none)
 	case f.has("UH", "UF", "UO", "URX", "NC", "UT", "LR", "UR", "UC", "UPE", "UMSDR", "DF", "DO", "UDO", "OM", "NFCF", "RLSE", "FI"),
-		isGRPCFault(f[envoyGRPC]), isGRPCFault(f[envoyGRPCTrailer]):
+		isGRPCFault(f[envoyGRPC]), isGRPCFault(f[envoyGRPCTrailer]), f.timedOutUnanswered():
 		return broken(status)
 	}
 	return status

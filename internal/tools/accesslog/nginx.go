@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -84,13 +85,23 @@ func (e *entry) takeAttempts(servers, statuses string) {
 			}
 		}
 	}
-	e.covered = e.covered || endsUnanswered(ends)
+	e.takeEnds(ends)
 	for group != "" && !e.backend.IsValid() {
 		var attempt string
 		group, attempt = cutLast(group, ", ")
 		if a, ok := parseAddress(attempt); ok && a.Port() != 0 && !placeholders.Contains(a.Addr()) {
 			e.backend = a
 		}
+	}
+}
+
+// takeEnds takes the statuses of the backend's attempts. A request is a good one only if its backend's own status was, whatever an error page or a cache then gave the client.
+func (e *entry) takeEnds(statuses string) {
+	e.covered = e.covered || endsUnanswered(statuses)
+	_, last := cutLast(statuses, ", ")
+	isAnswered := e.status >= http.StatusOK && e.status < http.StatusInternalServerError && e.status != clientClosed
+	if own, err := strconv.ParseInt(last, 10, 64); err == nil && own/100 == 5 && isAnswered {
+		e.status = own
 	}
 }
 
@@ -176,7 +187,8 @@ func (p *Parser) ingressNginx(line string) (entry, error) {
 			servers = none
 		}
 	} else if !strings.Contains(servers, redirect) {
-		statuses, e.covered = "", endsUnanswered(statuses)
+		e.takeEnds(statuses)
+		statuses = ""
 	}
 	e.takeAttempts(servers, statuses)
 	e.end, e.precision = p.wholeSecond(&r, timeLocal, stamp)

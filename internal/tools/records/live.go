@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"encoding/gob"
 	"slices"
+	"strings"
 	"time"
+	"unique"
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/wire"
@@ -55,6 +57,8 @@ type Reducer struct {
 	Closed int64
 	// Unsure is the time before which some node's events may be missing, or wrongly dated.
 	Unsure int64
+	// Sound has the nodes, with no "default/", of which that is not so since Closed.
+	Sound map[string]bool
 	// HeldBack has the seconds, since the epoch, of which some node may have an event that it has yet to send.
 	HeldBack map[int64]bool
 	// Nodes names the nodes by their addresses, with no "default/".
@@ -144,12 +148,13 @@ func (r *Reducer) begin(fresh *Events, complete, from int64) (*capture, []workin
 func (r *Reducer) send(calls []directed, copies []workingCopy, closed int64, decided func(directed, wire.Flow, *activity) bool) (flows []wire.Flow, missed Missed) {
 	var own []wire.Flow
 	// A stream has no filter, so a SYN that is still alone as its window closes had no answer, unless events are missing.
-	var answeredBy int64
-	if r.Unsure <= r.Closed {
-		answeredBy = min(closed-1, r.complete-handshakePatience) + handshakePatience
-	}
+	patienceEnds := min(closed-1, r.complete-handshakePatience) + handshakePatience
 	untied := untiedViews(calls, r.Nodes)
 	for _, call := range calls {
+		var answeredBy int64
+		if r.Unsure <= r.Closed || r.wouldSeeAnswer(call) {
+			answeredBy = patienceEnds
+		}
 		own = call.appendFlows(own[:0], call.key.Flow, answeredBy)
 		own, flows = r.takeDoubts(own, flows, closed)
 		for _, f := range own {
@@ -177,6 +182,13 @@ func (r *Reducer) send(calls []directed, copies []workingCopy, closed int64, dec
 		missed.Blind = api.BlindToRefusals
 	}
 	return flows, missed
+}
+
+// wouldSeeAnswer reports whether only sound nodes have seen a pod's call, whatever others may lack. Its answer would come back through them.
+func (r *Reducer) wouldSeeAnswer(call directed) bool {
+	return call.kindOf(callerEnd) == podEnd && call.kindOf(calleeEnd) != nodeEnd && !slices.ContainsFunc(call.reporters, func(node unique.Handle[string]) bool {
+		return !r.Sound[strings.TrimPrefix(node.Value(), defaultCluster+"/")]
+	})
 }
 
 // takeDoubts removes from a call's flows the failed witnesses that ICMP errors put beside them, and appends
