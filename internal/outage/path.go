@@ -182,11 +182,8 @@ func (j *judging) count(p *path, rows []Row, known *path) bool {
 		if part.Bad > 0 && r.RejectedAt != "" && (rejectedAt == "" || !p.entersBy(r.RejectedAt)) { // Via names a middlebox anyway, and only this a virtual IP.
 			p.RejectedAt, p.Upstream, rejectedAt = r.RejectedAt, r.Upstream, r.RejectedAt
 		}
-		if part.Bad > 0 && r.RejectedPort != 0 && r.RejectedPort != scanned && len(p.RejectedPorts) < maxPorts {
-			p.RejectedPorts = inserted(p.RejectedPorts, r.RejectedPort)
-		}
-		if part.Bad > 0 && r.Released {
-			p.Released = j.w.At
+		if part.Bad > 0 {
+			p.noteFailed(r, j.w.At)
 		}
 		if len(r.Behind) > 0 && j.kind <= ClosedPort {
 			relayRow = r
@@ -219,6 +216,16 @@ func (j *judging) count(p *path, rows []Row, known *path) bool {
 	}
 	p.Last, p.Cells, p.Busy = c.At, append(p.Cells, c), c.Calls > quietCalls
 	return true
+}
+
+// noteFailed keeps where a row's bad calls were meant to go.
+func (p *path) noteFailed(r *Row, at hop.Window) {
+	if r.RejectedPort != 0 && r.RejectedPort != scanned && len(p.RejectedPorts) < maxPorts {
+		p.RejectedPorts = inserted(p.RejectedPorts, r.RejectedPort)
+	}
+	if r.Released {
+		p.Released = at
+	}
 }
 
 // trimPaths drops the cells that can be no outage's start, and the paths that have been idle for a day.
