@@ -60,6 +60,7 @@ type Driver struct {
 	disk             diskState
 	throttle         throttle
 	pieces           pieceQueue
+	pulse            pulse
 	scrubber         scrubber
 }
 
@@ -82,6 +83,7 @@ func (d *Driver) replica(id roster.GroupID) *replica {
 
 // Tick is for a node that is running.
 func (d *Driver) Tick() {
+	d.pulse.beatAt = d.Env.Uptime()
 	d.throttle.refill(transferRate)
 	for _, r := range d.replicas {
 		r.tick()
@@ -97,6 +99,7 @@ func (d *Driver) Tick() {
 
 // Advance carries out all that Raft has ready.
 func (d *Driver) Advance() {
+	d.beatIfTickIsLate()
 	for _, r := range d.replicas {
 		r.advance()
 	}

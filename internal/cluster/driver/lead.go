@@ -2,6 +2,7 @@ package driver
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -119,6 +120,28 @@ func (r *replica) stepDown() {
 	r.group.executor.Do(r.group.stopLeading)
 	r.giveUp(r.proposals.queued, calls.ErrNotLeader)
 	r.proposals.queued = nil
+}
+
+// A pulse has the uptimes of the last tick or heartbeat in its place, and of the last flush.
+type pulse struct{ beatAt, flushedAt time.Duration }
+
+// beatIfTickIsLate sends heartbeats while the loop runs and its timer does not. Go's timers can wait a second behind one
+// goroutine if no core is idle, and a group that has no entries to send would then elect another leader.
+//
+// It goes by the flush before this one, since a tick that had come by then would have run. So a loop that is itself
+// behind sends no more, and loses its leads as soon as before.
+func (d *Driver) beatIfTickIsLate() {
+	p := &d.pulse
+	late := p.flushedAt-p.beatAt > heartbeatTicks*loop.TickEvery
+	if p.flushedAt = d.Env.Uptime(); !late {
+		return
+	}
+	p.beatAt = p.flushedAt
+	for _, r := range d.replicas {
+		if r.lead != nil {
+			r.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalApplyThread)}) // Raft takes it from no other sender.
+		}
+	}
 }
 
 func (r *replica) tickLeader() {

@@ -65,3 +65,18 @@ func TestNoLeadMovesOnAMachineThatKeepsEveryNodeWaitingInTurn(t *testing.T) {
 		t.Errorf("there were %d elections", c.terms()-terms)
 	}
 }
+
+// One busy group's entries say that their leader lives. The idle ones have only heartbeats.
+func TestALeaderWhoseTimersAreLateKeepsItsIdleGroups(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	c.Run(5 * time.Second)
+	late, terms := c.leaderOf(everywhere), c.terms()
+	late.HoldTimers(1500 * time.Millisecond)
+	for range 100 {
+		c.submit(c.others(late)[0], everywhere, 100, func(error) {})
+		c.Run(50 * time.Millisecond)
+	}
+	if c.terms() != terms {
+		t.Errorf("there were %d elections", c.terms()-terms)
+	}
+}

@@ -33,7 +33,7 @@ func (l *executor) Do(f func()) {
 
 func (l *executor) After(d time.Duration, f func()) {
 	w := l.process.world
-	l.process.at(w.now+w.stall+max(d, 0), func() { l.Do(f) })
+	l.process.at(max(w.now+w.stall+max(d, 0), l.process.node.timersAfter), func() { l.Do(f) })
 }
 
 func (l *executor) Close() { l.closed, l.queue = true, nil }

@@ -23,6 +23,7 @@ type Node struct {
 	delay, workTime time.Duration
 	loss, cpuDenied float64
 	hungUntil       time.Duration
+	timersAfter     time.Duration
 	memory          platform.Memory
 }
 
@@ -115,6 +116,9 @@ func (n *Node) SetLoss(share float64) { n.loss = share }
 // HangDisk makes each change and sync of the next d wait until d is over. One that
 // is waiting already is not cut short by a later call.
 func (n *Node) HangDisk(d time.Duration) { n.hungUntil = n.world.now + d }
+
+// HoldTimers makes the timers that are set in the next d wait until it is over, as on a busy core. Frames still arrive.
+func (n *Node) HoldTimers(d time.Duration) { n.timersAfter = n.world.now + d }
 
 // SetWorkTime makes each function on the node's executors take up to d, as on a starved CPU.
 func (n *Node) SetWorkTime(d time.Duration) { n.workTime = d }
