@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/leasemap/leasemap/agent/internal/kube"
+	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 )
@@ -80,7 +81,10 @@ own, give --scope every range that it leases from.`,
 			if os.Getenv("GOMEMLIMIT") == "" {
 				debug.SetMemoryLimit(softMemoryLimit)
 			}
-			return pair.run(cmd.Context(), config, func(ctx context.Context) error { return cluster.Run(ctx, cfg) })
+			return pair.run(cmd.Context(), config, func(ctx context.Context, turn ledger.Turn) error {
+				cfg.Turn = turn
+				return cluster.Run(ctx, cfg)
+			})
 		}),
 	}
 	source.register(cmd)

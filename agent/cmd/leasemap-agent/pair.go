@@ -11,6 +11,7 @@ import (
 	coordinationclient "k8s.io/client-go/kubernetes/typed/coordination/v1"
 	"k8s.io/client-go/rest"
 
+	"github.com/leasemap/leasemap/agent/internal/ledger"
 	"github.com/leasemap/leasemap/agent/internal/standby"
 )
 
@@ -26,11 +27,11 @@ func (f *pairFlags) register(cmd *cobra.Command) {
 }
 
 // run runs work at once, or with --turn in this copy's turn.
-func (f *pairFlags) run(ctx context.Context, account *rest.Config, work func(context.Context) error) error {
+func (f *pairFlags) run(ctx context.Context, account *rest.Config, work func(context.Context, ledger.Turn) error) error {
 	if f.turn == "" && f.standby {
 		return errors.New("--standby needs --turn")
 	} else if f.turn == "" {
-		return work(ctx)
+		return work(ctx, nil)
 	}
 	namespace, name, err := parseObject(f.turn)
 	if err != nil {
@@ -40,7 +41,8 @@ func (f *pairFlags) run(ctx context.Context, account *rest.Config, work func(con
 	if err != nil {
 		return err
 	}
-	return (&standby.Pair{Leases: server.Leases(namespace), Name: name, IsStandby: f.standby, Log: slog.Default()}).Run(ctx, work)
+	pair := &standby.Pair{Leases: server.Leases(namespace), Name: name, IsStandby: f.standby, Log: slog.Default()}
+	return pair.Run(ctx, func(ctx context.Context) error { return work(ctx, pair) })
 }
 
 // parseObject reads the name of a Kubernetes object.

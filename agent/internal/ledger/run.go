@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"log/slog"
 	"reflect"
@@ -40,8 +41,20 @@ type Config struct {
 	Recall func(Record)
 	// Resume, if set, is given the Cursor of the last snapshot on record, before any is taken.
 	Resume func(Cursor)
-	Log    *slog.Logger
+	// Turn is nil unless the source is one of two copies.
+	Turn Turn
+	Log  *slog.Logger
 }
+
+// A Turn lets one of two copies of a source send.
+//
+// Invariant: a copy that can't do its work keeps neither the turn nor, by its requests, the source's name.
+type Turn interface {
+	HasLapsed() bool
+	SetFit(bool)
+}
+
+var errTurnLapsed = errors.New("this copy hears nothing new and can't renew its turn, so it leaves the source's name to the other")
 
 // Run takes snapshots and sends their claims until ctx ends. While look fails, no
 // progress is stated.
@@ -130,6 +143,12 @@ func (s *source) changed() bool { return !reflect.DeepEqual(s.state.identity, s.
 
 // step takes a snapshot, and sends what the map lacks.
 func (s *source) step(ctx context.Context) error {
+	if s.Turn != nil {
+		defer func() { s.Turn.SetFit(!s.store.failing) }()
+		if s.Turn.HasLapsed() && s.state.Complete <= s.state.Stated && s.state.Known != 0 {
+			return errTurnLapsed
+		}
+	}
 	if err := s.connect(ctx); err != nil {
 		return err
 	}

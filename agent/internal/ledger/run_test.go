@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"net/netip"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
@@ -254,4 +255,50 @@ func TestPartsShrinkUntilTheyGetThrough(t *testing.T) {
 		}
 	}
 	b.see(101, holders...)
+}
+
+type turn struct{ lapsed, fit bool }
+
+func (t *turn) HasLapsed() bool { return t.lapsed }
+func (t *turn) SetFit(fit bool) { t.fit = fit }
+
+func TestACopyWhoseTurnHasLapsedSendsOnlyWhileItHasNews(t *testing.T) {
+	b, own, cart := newBench(t), new(turn), holder("cart").started(0)
+	b.Turn = own
+	b.restart()
+	b.see(20, cart)
+	own.lapsed = true
+	sent := len(b.Requests())
+	for range 3 {
+		if b.try(second(20), cart) != nil {
+			b.source.keepWatch()
+		}
+	}
+	if len(b.Requests()) > sent {
+		t.Errorf("it keeps the name by %+v", b.Requests()[sent:])
+	}
+	for at := range 3 { // Only its turn is out of reach.
+		if b.try(second(float64(21+at)), cart) != nil {
+			b.source.keepWatch()
+		}
+	}
+	if !b.Progress().After(second(20).Add(-testDelay)) {
+		t.Errorf("its progress stands at %v", b.Progress())
+	}
+}
+
+func TestACopyThatCannotSaveIsUnfitForItsTurn(t *testing.T) {
+	b, own := newBench(t), new(turn)
+	b.Turn = own
+	b.restart()
+	b.see(20)
+	fit, dir := own.fit, b.source.store.dir
+	b.source.store.dir = filepath.Join(dir, logFile, "nowhere")
+	if b.try(second(21)) == nil || !fit || own.fit {
+		t.Errorf("it was fit: %v, and is: %v", fit, own.fit)
+	}
+	b.source.store.dir = dir
+	if b.see(22); !own.fit {
+		t.Error("it stays unfit")
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	coordinationv1 "k8s.io/api/coordination/v1"
@@ -21,6 +22,8 @@ const (
 	// patience is how many looks in a row must find a turn unrenewed. Those 90 s outlast a restart, and the minute for which a
 	// map refuses a source's name to another directory. They end before the map passes the source over.
 	patience = 18
+	// lapse is how many looks in a row may fail to renew a turn. The minute for which a map then still refuses the other copy ends with its patience.
+	lapse = 3
 )
 
 // ErrReplaced says that the other copy has taken the turn.
@@ -40,7 +43,16 @@ type Pair struct {
 	// unrenewed counts the looks that have found the Lease at version.
 	version   string
 	unrenewed int
+	// missed counts the looks since this copy last renewed its turn.
+	missed atomic.Int32
+	unfit  atomic.Bool
 }
+
+// HasLapsed reports whether the other copy may be about to take the turn, or have taken it unseen.
+func (p *Pair) HasLapsed() bool { return p.missed.Load() >= lapse }
+
+// SetFit says whether this copy can do its work. While it can't, it renews no turn, so that the other takes over.
+func (p *Pair) SetFit(fit bool) { p.unfit.Store(!fit) }
 
 // Run waits for this copy's turn, and then runs work until that returns or the turn is lost.
 func (p *Pair) Run(ctx context.Context, work func(context.Context) error) error {
@@ -79,6 +91,7 @@ const (
 func (p *Pair) look(ctx context.Context) turn {
 	ctx, cancel := context.WithTimeout(ctx, interval)
 	defer cancel()
+	p.missed.Add(1)
 	me := "first"
 	if p.IsStandby {
 		me = "standby"
@@ -99,6 +112,9 @@ func (p *Pair) look(ctx context.Context) turn {
 		}
 		return theirs
 	}
+	if p.unfit.Load() {
+		return unknown
+	}
 	lease.Spec.HolderIdentity, lease.Spec.RenewTime = &me, new(metav1.NowMicro())
 	if missing {
 		_, err = p.Leases.Create(ctx, lease, metav1.CreateOptions{})
@@ -108,6 +124,7 @@ func (p *Pair) look(ctx context.Context) turn {
 	if err != nil {
 		return p.fail(err)
 	}
+	p.missed.Store(0)
 	return mine
 }
 

@@ -67,3 +67,19 @@ func TestWorkEndsWhenTheTurnIsTaken(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestACopyThatCannotWorkLetsItsTurnLapse(t *testing.T) {
+	t.Parallel()
+	copies := startPair(t)
+	if copies[0].look(t.Context()) != mine || copies[0].HasLapsed() {
+		t.Fatal("the first copy has no turn")
+	}
+	copies[0].SetFit(false)
+	for range patience + 1 {
+		copies[0].look(t.Context())
+		copies[1].look(t.Context())
+	}
+	if !copies[0].HasLapsed() || copies[0].look(t.Context()) != theirs || copies[1].HasLapsed() {
+		t.Error("the standby has not taken over")
+	}
+}
