@@ -39,7 +39,7 @@ An undirected flow is counted on its hop and on the reverse one, and each direct
 the call that looks like a reply, which is agents-9. The first version reversed the finished hop, which has no source port, so a gateway was followed only when it was the destination.
 The decoder now mirrors the record itself, and nothing after it knows of directions.
 
-Moves of witnesses are not rewound to an answer's cut, as those of flows are. They are in no total, so the worst case is that a possible caller changes a moment before the edges do.
+Moves of witnesses are not rewound to an answer's cut, as those of flows are. They are in no total, so the worst case seemed to be that a possible caller changes a moment before the edges do. That was wrong, and they now are; see [census-2](bugs/census-2.md).
 Requests will have totals, and will need that.
 
 ## What can't be known

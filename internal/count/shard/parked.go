@@ -86,7 +86,7 @@ func (r *reading) addAside(dst *collapse.Sum, filter collapse.Filter, from, to h
 		case filter.Records.Logged():
 			err = r.aside.on(shelf).addLogged(dst, filter, false, from, to, r.undoneAside, r.asideForwarding)
 		case filter.Records == collapse.Unmatched: // A parked witness's flow has the same ends, and is parked too.
-			err = matcher{false, r.aside.flows(shelf), r.aside.on(shelf), &r.matching, allWindows}.addUnmatched(dst, filter, from, to, r.asideForwarding)
+			err = matcher{false, r.aside.flows(shelf), r.aside.on(shelf), &r.matching, allWindows, r.undoneAside}.addUnmatched(dst, filter, from, to, r.asideForwarding)
 		default:
 			err = r.eachAside(shelf, from, to, func(p *segment) error {
 				totals.Add(p.totals)

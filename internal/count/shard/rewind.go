@@ -106,10 +106,8 @@ func (u *undoing) amendments(c *Config) ([]amendment, error) {
 		for j := range d.Rows {
 			d.Rows[j].Count = hop.Count{}.Minus(d.Rows[j].Count)
 		}
-		if d.Kind != hop.Flow { // No total has witnesses, so an answer may see any cut of their moves.
-			if list[i] = (amendment{window: d.Window, class: classOf(d)}); d.Kind.Logged() || d.Kind.ByPort() {
-				list[i].rows = collapse.HopsOf(d.Rows)
-			}
+		if d.Kind != hop.Flow {
+			list[i] = amendment{window: d.Window, class: classOf(d), rows: collapse.HopsOf(d.Rows)}
 			continue
 		}
 		change := c.sortOut(step.Layout, d, nil)

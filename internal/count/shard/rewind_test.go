@@ -84,3 +84,24 @@ func TestAMoveThatChangesAProxysWayIsRelatedOnlyToItsBackend(t *testing.T) {
 		}
 	}
 }
+
+func TestAMoveOfWitnessesIsLeftOutAsThatOfFlowsIs(t *testing.T) {
+	for _, kind := range []hop.Kind{hop.Witness, hop.Undirected} {
+		s := newScenario(t, Config{})
+		s.count(day, flows{direct(cart, checkout): 1})
+		s.step(hop.Delta{Window: day, Kind: kind, Rows: sortedRows(flows{direct(search, checkout): 2, direct(payments, search): 1})})
+		for _, q := range []Question{callersOf(checkout, day, day+12), callersOf(checkout, day, day+720)} {
+			q.Settled, q.Final = day, day
+			before := s.read(q)
+			s.last.Move = true
+			s.step(hop.Delta{Window: day, Kind: kind, Rows: sortedRows(flows{direct(search, checkout): -1, direct(payments, checkout): 1})})
+			s.last.Move = false
+			after := s.read(q)
+			q.Moves = before.Moves
+			unmatched := func(p Part) []Edge { return slices.Concat(p.Witnessed, p.Undirected) }
+			if got := unmatched(s.read(q)); !slices.Equal(got, unmatched(before)) || slices.Equal(got, unmatched(after)) {
+				t.Errorf("kind %d: without the move there are %+v, want %+v", kind, got, unmatched(before))
+			}
+		}
+	}
+}
