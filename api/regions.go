@@ -161,6 +161,8 @@ type RegionFlows struct {
 	Callee string `json:"callee"`
 	Flows  int64  `json:"flows"`
 	Failed int64  `json:"failed,omitempty"`
+	// Requests are those of an edge or a relay that access logs show. They may be on connections from before the range.
+	Requests int64 `json:"requests,omitempty"`
 	// Unconfirmed is true if no settled window had the row's path between these two regions.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }

@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -175,4 +176,40 @@ func TestARegionChecksAChangeForBursts(t *testing.T) {
 		New(Config{Node: f.east, Host: f.east, Fleet: f}).Changes(Comparison{Filter: Filter{Callee: "checkout", Range: Range{From: ago(500).UTC(), To: ago(200).UTC()}}}, done)
 	})
 	want(t, []any{a.Partial, len(a.Changed), len(a.Doubtful.Changed)}, "[false 1 0]")
+}
+
+// logging is a node whose logs have requests from cart to checkout, on old connections.
+type logging struct {
+	*querytest.Node
+	requests int64
+}
+
+func (n logging) ReadShard(i int, q shard.Question, done func(shard.Part, error)) {
+	n.Node.ReadShard(i, q, func(p shard.Part, err error) {
+		if p.Logged = true; q.Records == collapse.Requests && i == 0 {
+			cart, _ := n.Table.Service("cart")
+			checkout, _ := n.Table.Service("checkout")
+			p.Edges = []shard.Edge{{Pair: shard.NewPair(cart, checkout), Counts: shard.Counts{Total: hop.Count{Flows: n.requests}.In(q.From)}}}
+		}
+		done(p, err)
+	})
+}
+
+type loggingWest struct{ *twoRegions }
+
+func (f loggingWest) Ask(_ string, request *Request, _ func() bool, done func(*Share, error)) {
+	New(Config{Node: logging{f.west, 45}, Host: f.west}).Share(request, nil, done)
+}
+
+func TestAnEdgesRegionsHaveItsRequests(t *testing.T) {
+	f := newTwoRegions()
+	f.east.Add(0, ago(100), 5, "cart", "checkout")
+	a := ask(t, func(done func(*api.EdgesAnswer, *api.Error)) {
+		New(Config{Node: logging{f.east, 5}, Host: f.east, Fleet: loggingWest{f}}).Edges(EdgeFilter{Filter: Filter{Callee: "checkout"}}, done)
+	})
+	var parts []string
+	for _, r := range a.Edges[0].Regions {
+		parts = append(parts, fmt.Sprint(r.Caller, " ", r.Flows, " ", r.Requests))
+	}
+	want(t, parts, "[west 0 45 east 5 5]")
 }

@@ -61,7 +61,8 @@ func (r *reading) takeLogs(share *Share, t *translation) error {
 		c.Rename(t.id)
 		c.Sort()
 		if r.logs.parts = append(r.logs.parts, c.Part); c.caller != "" { // A row that only logs show has its regions too.
-			r.merged.cells = append(r.merged.cells, cell{placing{caller: c.caller, callee: c.callee}, shard.Part{Edges: uncountedCopy(c.Edges), Relays: uncountedCopy(c.Relays)}})
+			rows := shard.Part{Edges: uncountedCopy(c.Edges), Relays: uncountedCopy(c.Relays)}
+			r.merged.cells = append(r.merged.cells, cell{placing{caller: c.caller, callee: c.callee}, rows, &logs{edges: slices.Clone(c.Edges), relays: slices.Clone(c.Relays)}})
 		}
 	}
 	return nil

@@ -48,6 +48,8 @@ type merger struct {
 type cell struct {
 	placing
 	shard.Part
+	// logs has the requests, if the rows are those of access logs, which have no flows.
+	logs *logs
 }
 
 // A placing has the regions of a row's ends. For an edge through middleboxes, through is that of the last one, and landings may know
@@ -297,20 +299,20 @@ func (r *reading) resolveEnds(callers, callees []hop.ServiceID) {
 }
 
 // regionsOf splits a row by its ends' regions, busiest first. Count adds the row's parts of a cell.
-func (m *merger) regionsOf(count func(in *cell, add func(callee string, c hop.Count, confirmed bool))) (list []api.RegionFlows) {
+func (m *merger) regionsOf(count func(in *cell, add func(callee string, c hop.Count, requests int64, confirmed bool))) (list []api.RegionFlows) {
 	for i := 0; m != nil && i < len(m.cells); i++ {
 		in := &m.cells[i]
-		count(in, func(callee string, c hop.Count, confirmed bool) {
+		count(in, func(callee string, c hop.Count, requests int64, confirmed bool) {
 			at := slices.IndexFunc(list, func(f api.RegionFlows) bool { return f.Caller == in.caller && f.Callee == callee })
 			if at < 0 {
 				at, list = len(list), append(list, api.RegionFlows{Caller: in.caller, Callee: callee, Unconfirmed: true})
 			}
 			f := &list[at]
-			f.Flows, f.Failed, f.Unconfirmed = f.Flows+c.Flows, f.Failed+c.Failed, f.Unconfirmed && !confirmed
+			f.Flows, f.Failed, f.Requests, f.Unconfirmed = f.Flows+c.Flows, f.Failed+c.Failed, f.Requests+requests, f.Unconfirmed && !confirmed
 		})
 	}
 	slices.SortFunc(list, func(a, b api.RegionFlows) int {
-		return cmp.Or(cmp.Compare(b.Flows, a.Flows), cmp.Compare(a.Caller, b.Caller), cmp.Compare(a.Callee, b.Callee))
+		return cmp.Or(cmp.Compare(max(b.Flows, b.Requests), max(a.Flows, a.Requests)), cmp.Compare(a.Caller, b.Caller), cmp.Compare(a.Callee, b.Callee))
 	})
 	return list
 }
@@ -320,14 +322,14 @@ func (m *merger) regionsOfEdge(e *shard.Edge) []api.RegionFlows {
 	if m == nil { // One cluster's rows allocate nothing here.
 		return nil
 	}
-	return m.regionsOf(func(in *cell, add func(string, hop.Count, bool)) {
+	return m.regionsOf(func(in *cell, add func(string, hop.Count, int64, bool)) {
 		rows := in.Edges
 		if e.Relay {
 			rows = in.Relays
 		}
 		for _, way := range waysOf(rows, e.Pair) {
 			if way.Compare(e) == 0 {
-				add(m.landings.calleeRegion(in, &way), way.Count, way.Confirmed)
+				add(m.landings.calleeRegion(in, &way), way.Count, in.logs.of(&way).Flows, way.Confirmed)
 			}
 		}
 	})
@@ -335,14 +337,14 @@ func (m *merger) regionsOfEdge(e *shard.Edge) []api.RegionFlows {
 
 // regionsOfPair is regionsOf for all ways of a pair.
 func (m *merger) regionsOfPair(pair shard.Pair) []api.RegionFlows {
-	return m.regionsOf(func(in *cell, add func(string, hop.Count, bool)) {
+	return m.regionsOf(func(in *cell, add func(string, hop.Count, int64, bool)) {
 		for _, way := range slices.Concat(waysOf(in.Edges, pair), waysOf(in.Relays, pair)) {
-			add(m.landings.calleeRegion(in, &way), way.Count, way.Confirmed)
+			add(m.landings.calleeRegion(in, &way), way.Count, 0, way.Confirmed)
 		}
 		first := sort.Search(len(in.Links), func(i int) bool { return in.Links[i].Callee >= pair.Callee() })
 		for i := first; i < len(in.Links) && in.Links[i].Callee == pair.Callee(); i++ {
 			if l := &in.Links[i]; l.Caller == pair.Caller() {
-				add(in.callee, l.Count, l.Marks&shard.Confirmed != 0)
+				add(in.callee, l.Count, 0, l.Marks&shard.Confirmed != 0)
 			}
 		}
 	})
@@ -380,13 +382,13 @@ func (g *graph) withRegions(changes []api.Change, base *graph) []api.Change {
 
 // regionsOfHop is regionsOf for a hop, in any roles. Hops are not confirmed or unconfirmed.
 func (m *merger) regionsOfHop(h *hopRow) []api.RegionFlows {
-	return m.regionsOf(func(in *cell, add func(string, hop.Count, bool)) {
+	return m.regionsOf(func(in *cell, add func(string, hop.Count, int64, bool)) {
 		hops := in.Hops
 		for role := range hop.VirtualIP + 1 { // The keys rise with the callee's role, and the caller's roles are side by side.
 			if callee := hop.NewParty(h.pair.Callee(), role); len(hops) > 0 && hops[0].Key.Callee() <= callee && (callee.KeepsPort() || h.port == 0) {
 				first, last := hop.NewKey(hop.NewParty(h.pair.Caller(), hop.Plain), callee, h.port), hop.NewKey(hop.NewParty(h.pair.Caller(), hop.VirtualIP-1), callee, h.port)
 				for hops = hops[sort.Search(len(hops), func(i int) bool { return hops[i].Key >= first }):]; len(hops) > 0 && hops[0].Key <= last; hops = hops[1:] {
-					add(in.callee, hops[0].Count, true)
+					add(in.callee, hops[0].Count, 0, true)
 				}
 			}
 		}

@@ -125,3 +125,11 @@ func TestWhoisAndItsHistoryAgreeOnTheTimeBeforeTheRecord(t *testing.T) {
 	history, _ := e.History(asked, Range{From: before, To: before.Add(time.Second)})
 	want(t, []api.Reason{who.Reason, history.Holders[0].Reason}, "[unsure unsure]")
 }
+
+func TestAComparisonOfAllServicesSaysWhenAVictimLastFailed(t *testing.T) {
+	n := newFronted()
+	for at := 400; at > 0; at -= 10 {
+		n.Add(0, ago(at), 20, "web", "db").Fail(map[bool]int64{true: 20}[at <= 100])
+	}
+	want(t, changesOf(t, n, Filter{}).Failing[0].LastFailed.Sub(querytest.Now), "0s")
+}

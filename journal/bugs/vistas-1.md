@@ -6,6 +6,6 @@
 
 **Cause.** Only the records that the range overlapped were joined into an incident.
 
-**Fix.** A question also takes the records outside its range that join them. Across regions it still joins only those that each region sends; see the known issues.
+**Fix.** A question also takes the records outside its range that join them. So a row's id no longer depends on the range either, which was a part of klaxons-14. Across regions it still joins only those that each region sends; see the known issues.
 
 **Test.** `TestAVictimHasTheSameRowInEveryRange` in `internal/query`.

@@ -163,6 +163,9 @@ func appendRegions(out []byte, regions []api.RegionFlows) []byte {
 		if out = appendInt(out, `,"flows":`, r.Flows); r.Failed != 0 {
 			out = appendInt(out, `,"failed":`, r.Failed)
 		}
+		if r.Requests != 0 {
+			out = appendInt(out, `,"requests":`, r.Requests)
+		}
 		if r.Unconfirmed {
 			out = append(out, `,"unconfirmed":true`...)
 		}

@@ -14,7 +14,7 @@ declare namespace api {
   interface Parking { sources: string[] }
   interface Pattern { pattern: string; services: number }
   interface Latest { rate: number; stopped: boolean; doubtful?: boolean }
-  interface RegionFlows { caller: string; callee: string; flows: number; failed?: number; unconfirmed?: boolean }
+  interface RegionFlows { caller: string; callee: string; flows: number; failed?: number; requests?: number; unconfirmed?: boolean }
   interface RegionStatus { name: string; reached: boolean; problem?: string; retired_at?: string; ranges?: string[]; round_trip_seconds: number; lag_seconds?: number }
   interface Labels { team?: string; tier?: string }
   interface Coverage {

@@ -48,12 +48,18 @@ func (p *Page) Regions(a *api.RegionsAnswer) {
 // namedRegions is how many pairs of regions a row names. The filters, --json and exports have the rest.
 const namedRegions = 4
 
-// regions says between which regions a row's flows went, busiest first. It is empty outside a region, so that the table loses the column.
+// regions says between which regions a row's flows went, busiest first. Its shares are of requests if all have some.
+// It is empty outside a region, so that the table loses the column.
 func regions(list []api.RegionFlows) string {
+	calls := func(r api.RegionFlows) int64 { return r.Requests }
+	if slices.ContainsFunc(list, func(r api.RegionFlows) bool { return r.Requests == 0 }) {
+		calls = func(r api.RegionFlows) int64 { return r.Flows }
+	}
 	var total int64
 	for _, r := range list {
-		total += r.Flows
+		total += calls(r)
 	}
+	hasShares := len(list) > 1 && !slices.ContainsFunc(list, func(r api.RegionFlows) bool { return calls(r) == 0 && r.Requests > 0 })
 	parts := make([]string, min(len(list), namedRegions))
 	for i, r := range list[:len(parts)] {
 		if parts[i] = r.Caller; r.Callee != r.Caller {
@@ -62,8 +68,8 @@ func regions(list []api.RegionFlows) string {
 		if r.Unconfirmed && slices.ContainsFunc(list, func(other api.RegionFlows) bool { return !other.Unconfirmed }) {
 			parts[i] += "?"
 		}
-		if len(list) > 1 {
-			parts[i] += " " + percent(r.Flows, total)
+		if hasShares {
+			parts[i] += " " + percent(calls(r), total)
 		}
 	}
 	if more := len(list) - len(parts); more > 0 {

@@ -11,11 +11,13 @@ const named = 4;
 /** @param {api.RegionFlows} r */
 export const between = (r) => (r.caller === r.callee ? r.caller : `${r.caller} → ${r.callee}`);
 
-/** Says between which regions a row's flows went. @param {{regions?: api.RegionFlows[]}} row */
+/** Says between which regions a row's flows went. Its shares are of requests if all have some. @param {{regions?: api.RegionFlows[]}} row */
 export function regionsNote({ regions = [] }) {
-  const [all, mixed] = [regions.reduce((n, r) => n + r.flows, 0), regions.some((r) => !r.unconfirmed)];
-  const part = (/** @type {api.RegionFlows} */ r) => `${between(r)}${regions.length > 1 ? ` ${percent(r.flows, all)}` : ""}${r.unconfirmed && mixed ? " (new)" : ""}`;
-  return regions.length > 0 && h("span.via.regions", { title: regions.map((r) => `${between(r)}: ${count(r.flows)} flows, ${count(r.failed ?? 0)} failed`).join("\n") },
+  const calls = (/** @type {api.RegionFlows} */ r) => (regions.every((other) => other.requests) ? r.requests ?? 0 : r.flows);
+  const [all, mixed] = [regions.reduce((n, r) => n + calls(r), 0), regions.some((r) => !r.unconfirmed)];
+  const hasShares = regions.length > 1 && regions.every((r) => calls(r) > 0 || !r.requests);
+  const part = (/** @type {api.RegionFlows} */ r) => `${between(r)}${hasShares ? ` ${percent(calls(r), all)}` : ""}${r.unconfirmed && mixed ? " (new)" : ""}`;
+  return regions.length > 0 && h("span.via.regions", { title: regions.map((r) => `${between(r)}: ${count(r.flows)} flows, ${count(r.failed ?? 0)} failed${r.requests ? `, ${count(r.requests)} requests` : ""}`).join("\n") },
     regions.slice(0, named).map(part).join(", "), regions.length > named && `, ${regions.length - named} more`);
 }
 
