@@ -65,6 +65,7 @@ func (g *generator) generate(probe uint64, from, until int64, n int, truth Truth
 	if n == 0 {
 		return g.flows
 	}
+	clear(g.flows) // A smaller batch may have left its witnesses here.
 	g.drawTimes(from, until)
 	g.drawCalls()
 	if g.world.shape.HotKey {

@@ -295,3 +295,15 @@ func BenchmarkBatch(b *testing.B) {
 		})
 	}
 }
+
+func TestALargerBatchHasNoWitnessOfTheOneBefore(t *testing.T) {
+	g := newGenerator(mustWorld(t, Kestrel(1).Scaled(0.01)))
+	generate := func(n int) []wire.Flow { return g.generate(0, 1e18, 1e18+1e9, n, Truth{}) }
+	generate(20)
+	_ = append(generate(10), wire.Flow{Witness: true}) // As a probe does.
+	for i, f := range generate(20) {
+		if f.Witness {
+			t.Errorf("flow %d is a witness, and the truth counts it", i)
+		}
+	}
+}
