@@ -17,9 +17,9 @@ const (
 	keptLinks = 32
 	// So many large windows take a minute to read, and pages can't wait for that. A first view has firstLargeLinks, and says that it lacks the rest.
 	firstLargeLinks = 6
-	// While no window becomes final, a recent pass judges those that have left the chain once they are mostUnjudged.
+	// While no window becomes final, a deep pass judges those that have left the chain once they are mostUnjudged.
 	// They would otherwise be kept until a step judged them all at once, which may be the head's.
-	mostUnjudged = 6
+	mostUnjudged = 8
 	smallRows    = 50_000
 	// Nearly all flows are counted within countedIn of their time. A window is read at every chance until then,
 	// and after that each time that it has grown olderBy times as old, or largeOlderBy times if it is large.

@@ -93,15 +93,16 @@ func TestWhileNothingBecomesFinalTheHeadIsLeftFewWindowsToJudge(t *testing.T) {
 	r := newLargeRig(t, 300*time.Millisecond)
 	r.Run(2 * time.Minute)
 	r.stalled = r.window()
-	often, checks := 0, 0
-	for ; checks < 180; checks++ {
-		r.Run(10 * time.Second)
-		if shown := r.nodes[0].stage.runner.shown; shown.tip().state.Deferred() > keptLinks+2*mostUnjudged {
-			often++
+	for range 30 * 60 {
+		r.Run(time.Second)
+		own := r.nodes[0].stage.runner
+		kept := own.shown.tip().state.Deferred()
+		if p := own.passes[whole]; p != nil {
+			kept = max(kept, p.tip().state.Deferred())
 		}
-	}
-	if often > checks/20 {
-		t.Errorf("it kept too many inputs in %d of %d windows", often, checks)
+		if kept > keptLinks+2*mostUnjudged {
+			t.Fatalf("%d windows after the last final one, a state keeps %d inputs", r.window()-r.stalled, kept)
+		}
 	}
 	r.wantLiveOutage(3 * time.Second)
 }
