@@ -41,6 +41,15 @@ type open struct {
 	Idle int
 	// Stretch has the latest windows in which the service had calls. Each has its time, Before, and machines' good calls.
 	Stretch []cell
+	// OutOfSight is set from when its failures went with a source, until more are seen.
+	OutOfSight *lastSight `cbor:",omitempty"`
+}
+
+// A lastSight has how an outage ends if it is not seen to fail again. Its members' cells may be gone by then. It is never changed.
+type lastSight struct {
+	Until   hop.Window
+	Before  Count
+	Victims []Victim
 }
 
 func (l *detector) outage(id int) *open {
@@ -57,7 +66,7 @@ func (j *judging) follow(o *open) {
 			}
 		}
 	}
-	if j.hasLostSight(o) {
+	if j.noteSight(o) {
 		return
 	}
 	var cells []cell
@@ -109,6 +118,23 @@ func (j *judging) freeRecovered(o *open) (last cell) {
 		}
 	}
 	return last
+}
+
+// noteSight keeps OutOfSight up to date, and returns hasLostSight.
+func (j *judging) noteSight(o *open) (lost bool) {
+	if o.OutOfSight != nil {
+		if _, failures := onset(summed(j.members(o.ID), o.OutOfSight.Until)); failures >= strong {
+			o.OutOfSight = nil
+		}
+	}
+	if lost = j.hasLostSight(o); lost && o.OutOfSight == nil {
+		then := *o
+		for _, p := range j.members(o.ID) {
+			then.addVictims(p, len(p.Cells)-len(from(p.Cells, j.w.At)), j.w.At)
+		}
+		o.OutOfSight = &lastSight{j.w.At, j.before, slices.Clip(then.Victims)}
+	}
+	return lost
 }
 
 // hasLostSight reports whether a paging outage's bad calls went with a source, and no good ones came in their place. A path has
@@ -263,20 +289,27 @@ func (j *judging) recover(o *open, first int) {
 
 // leave frees a member. Its first n cells lie in the outage, which went on for it until the given window at most.
 func (j *judging) leave(o *open, p *path, n int, until hop.Window) {
-	for _, v := range p.victims(o, n, until) {
-		v.Path, v.RejectedAt = v.clone(), strings.Clone(v.RejectedAt) // Or it would keep all names of a packed state.
-		o.Victims = append(o.Victims, v)
-	}
+	o.addVictims(p, n, until)
 	p.Outage, p.Hurt, p.Recent, p.Logged = 0, nil, Count{}, Count{}
 	p.Elsewhere, p.Ports, p.RecentPorts = 0, nil, nil
 	p.clear(len(p.Cells))
 	p.Past, p.PastBehind = past{From: j.w.At}, nil
 }
 
+func (o *open) addVictims(p *path, n int, until hop.Window) {
+	for _, v := range p.victims(o, n, until) {
+		v.Path, v.RejectedAt = v.clone(), strings.Clone(v.RejectedAt) // Or it would keep all names of a packed state.
+		o.Victims = append(o.Victims, v)
+	}
+}
+
 // end closes an outage at the start of a cell.
 func (j *judging) end(o *open, how Ending, after cell) {
 	for _, p := range j.members(o.ID) {
 		j.leave(o, p, len(p.Cells)-len(from(p.Cells, after.At)), after.At)
+	}
+	if last := o.OutOfSight; last != nil && how != Shifted {
+		after, o.Victims = cell{At: last.Until, Before: last.Before}, last.Victims
 	}
 	for _, v := range o.Victims {
 		if v.Until > j.w.At { // It failed at a closed port in the very window in which that answered.

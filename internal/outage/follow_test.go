@@ -90,6 +90,12 @@ func TestACallersMachinesThatWereServedAllAlongEndNoOutageWhoseProbeIsMissing(t 
 		if play(60, rate, 0.003, missing); s.state.GoesOn() {
 			t.Errorf("seed %d: all calls are served again, and it goes on", seed)
 		}
+		*s = earlier
+		play(200, rate*(1-share), 0.003, missing)
+		play(4, rate*(1-share), 0.003, outage.Watch{})
+		if was := earlier.ranked("db")[0]; len(s.ended) != 1 || s.ended[0].Until != earlier.now+1 || s.ended[0].Count != was.Count || s.ended[0].Victims[0].Count != was.Victims[0].Count {
+			t.Errorf("seed %d: once the probe is retired, %+v has ended as %+v", seed, was, s.ended)
+		}
 		// A machine of the service took its probe with it, and the failed calls had been tried again elsewhere.
 		if *s = earlier; play(6, rate*(1-share), 0.003, outage.Watch{Missing: []hop.Window{s.now - 11}}) > 1 {
 			t.Errorf("seed %d: a probe that was gone before the failures holds the page", seed)

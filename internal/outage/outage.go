@@ -63,6 +63,8 @@ type Outage struct {
 	Count
 	// Recent is how many calls the service had in the outage's latest watched stretch.
 	Recent int64
+	// Latest has the calls that were made in that stretch, and the members' bad ones, while it goes on. Recent may be that of an earlier one.
+	Latest Count `cbor:",omitzero"`
 	// MostHit is the greatest part of a window's calls that the members of all the service's outages have made, while it goes on. It is 0 if not known.
 	MostHit float64 `cbor:",omitempty"`
 	// Released means that some of the calls went to addresses that the service last held, and

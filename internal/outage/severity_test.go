@@ -200,6 +200,9 @@ func TestACallerThatBacksOffAtOnceCountsByItsPartOfTheEarlierCalls(t *testing.T)
 		if got := s.ranked("db")[0].Victims[0].Latest(); got.Calls > 30*c.tries {
 			t.Errorf("%s: its latest calls are given as %+v", name, got)
 		}
+		if got := s.ranked("db")[0].Latest; got.Bad == 0 || got.Bad*(500+c.tries) != got.Calls*c.failed {
+			t.Errorf("%s: the service's are given as %+v", name, got)
+		}
 		if s.flows(4, row("cart", c.before, 0), web); s.state.GoesOn() {
 			t.Errorf("%s: it goes on once cart is served", name)
 		}

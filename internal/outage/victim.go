@@ -203,6 +203,12 @@ func (l *detector) report(o *open) Outage {
 	out.Victims = slices.Grow(out.Victims, len(members)+1)
 	for _, p := range members {
 		out.Victims = append(out.Victims, p.victims(o, len(p.Cells), 0)...)
+		for _, c := range from(p.Cells, o.Stretch[0].At) {
+			out.Latest.Bad += c.seen().Bad
+		}
+	}
+	if o.Until == 0 {
+		out.Latest.Calls = l.Total.minus(o.Stretch[0].Before).Calls
 	}
 	slices.SortStableFunc(out.Victims, func(a, b Victim) int { return cmp.Or(a.Compare(b.Path), cmp.Compare(a.Since, b.Since)) })
 	if 2*len(out.Victims) <= cap(out.Victims) { // Most members were spared.

@@ -170,7 +170,17 @@ func compareIncidents(a, b *incident) int {
 		cmp.Compare(b.quartersFailing(), a.quartersFailing()), cmp.Compare(b.since, a.since))
 }
 
-// recent returns the counts of the latest stretch of an incident's records of one kind that go on.
+// latest returns the calls of the latest stretch of an incident's records of one kind that go on. It is zero for a region of release 0.6.0.
+func (in *incident) latest(kind outage.Kind) (sum outage.Count) {
+	for _, o := range in.records {
+		if o.Kind == kind && o.Until == 0 {
+			sum.Calls, sum.Bad = sum.Calls+o.Latest.Calls, sum.Bad+o.Latest.Bad
+		}
+	}
+	return sum
+}
+
+// recent returns their weights in the severity, which stay if the victims back off.
 func (in *incident) recent(kind outage.Kind) (sum outage.Count) {
 	for _, o := range in.records {
 		if o.Kind != kind || o.Until != 0 {
@@ -213,7 +223,7 @@ func (r *reading) outlineOutage(in *incident) api.Outage {
 		Calls: sum.Calls, Failed: sum.Bad, ByRequests: kind == outage.Errors || kind == outage.Slow,
 		ClosedPort: kind == outage.ClosedPort, Excuse: excuses[in.records[0].Excuse], Cause: in.cause(kind),
 	}
-	recent := in.recent(kind)
+	recent := in.latest(kind)
 	o.RecentCalls, o.RecentFailed = recent.Calls, recent.Bad
 	var unwatched hop.Window
 	watched := false

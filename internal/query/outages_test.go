@@ -287,12 +287,13 @@ func TestADeadServiceComesBeforeLaterAndMilderOutages(t *testing.T) {
 	dead, mild := recorded("checkout", outage.FailedFlows, 900, 0, "cart"), recorded("search", outage.FailedFlows, 100, 0, "web")
 	dead.Calls, dead.Victims[0].Calls = 1000, 1000 // It began mildly.
 	mild.Victims[0].Recent.Bad = 20
+	dead.Latest, mild.Latest = outage.Count{Calls: 50, Bad: 2}, mild.Victims[0].Recent // Its caller has backed off.
 	n.Records = []outage.Record{dead, mild}
 	var rows []string
 	for _, o := range outagesOf(t, engineOf(n), OutageFilter{}).Outages {
 		rows = append(rows, fmt.Sprint(o.Service, " ", o.Severity, " ", o.RecentFailed, "/", o.RecentCalls))
 	}
-	want(t, rows, "[checkout critical 100/100 search critical 20/100]")
+	want(t, rows, "[checkout critical 2/50 search critical 20/100]")
 }
 
 func TestAnIDThatIsCutShortIsNotSaidToBeWithdrawn(t *testing.T) {
