@@ -79,6 +79,7 @@ containers, with leases up to 90 s late.
 | | [What a rejected call was meant for](targets-of-rejected-calls.md) |
 | | [Judging each outage once](outages.md) |
 | | [Judging large windows](judging-large-windows.md) |
+| | [The cost of the judge](cost-of-the-judge.md) |
 | | [When an outage began](outage-dates.md) |
 | | [What counts as evidence of an outage, and of its end](outage-evidence.md) |
 | | [Outages that the calls can't decide](outage-limits.md) |
