@@ -6,6 +6,6 @@
 
 **Cause.** That fix went by a batch's flows, and not by its number.
 
-**Fix.** No numbered batch shows its run to be at work beyond its latest flow. Only a heartbeat's progress does.
+**Fix.** An earlier run's empty batch does not show it to be at work, if that is a repeat or its first since a later run began. Discounting all lost flows; see [sprints-2](sprints-2.md).
 
 **Test.** `TestAFormerRunsBatchWithItsSourcesPresentProgressMakesItNoNamesake` in `internal/ingest/flowlog`.

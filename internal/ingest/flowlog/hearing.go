@@ -37,6 +37,8 @@ const (
 // noteHearing follows a request of run r that came at a time of the cluster's clock.
 func (s *state) noteHearing(src *source, r *run, b *wire.Batch, clock hop.Time) {
 	h, tolerance := &r.Heard, s.Settings.ClockTolerance
+	// A later run may send an empty batch of this one again. Only a run that is at work goes on to a second new one.
+	mayBeResent := b.Seq > 0 && r != &src.Runs[len(src.Runs)-1] && (!h.Overlaps || r.Stored.has(b.Seq))
 	if n := len(r.Stored); b.Seq == 0 || n == 0 || b.Seq > r.Stored[n-1].Last {
 		h.Overlaps = h.Overlaps || r != &src.Runs[len(src.Runs)-1]
 	}
@@ -44,7 +46,7 @@ func (s *state) noteHearing(src *source, r *run, b *wire.Batch, clock hop.Time) 
 		h.AdvancedAt = s.Uptime
 	}
 	spokenOf := hop.Time(max(b.Latest, b.CompleteBefore))
-	if (b.Flows > 0 || b.Seq > 0) && s.Version >= version8 { // Its progress is its source's, which a later run may have put on it.
+	if (b.Flows > 0 || mayBeResent) && s.Version >= version8 { // Its progress is its source's, which a later run may have put on it.
 		spokenOf = hop.Time(b.Latest)
 	}
 	h.FirstOn, h.AliveOn = cmp.Or(h.FirstOn, clock), max(h.AliveOn, min(spokenOf, clock))

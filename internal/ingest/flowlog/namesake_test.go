@@ -171,3 +171,24 @@ func TestNoWindowOfANamesakesMissingBatchClosesWithoutANotice(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIdleRunThatNumbersItsEmptyBatchesIsANamesake(t *testing.T) {
+	for _, runs := range [][2]string{{"idle", "busy"}, {"busy", "idle"}} {
+		c := newIncident(t, 0)
+		for second := range 40 {
+			for _, run := range runs {
+				r := request{run: run, seq: uint64(1 + second), since: 900, states: 1000 + second}
+				if run == "busy" {
+					r.flows = []int{1000 + second}
+				}
+				if run == "idle" || second <= 20 {
+					c.play(r)
+				}
+			}
+			c.pass(1, false)
+		}
+		if owed := c.owedFrom(c.Sources[0]); owed > at(1021) {
+			t.Errorf("with the runs %q, the busy one holds no window", runs)
+		}
+	}
+}
