@@ -98,6 +98,7 @@ containers, with leases up to 90 s late.
 | | [Placing and moving copies](placement.md) |
 | | [What grows with the cluster](scaling.md) |
 | | [Where the time goes at the fleet load](where-the-time-goes.md) |
+| | [Where the fleet breaks](where-the-fleet-breaks.md) |
 | | [Bytes between zones](between-zones.md) |
 | | [Falling behind, and catching up](under-pressure.md) |
 | | [Move slots by load](balancing.md) |
