@@ -88,3 +88,24 @@ func TestManyVictimsThatHaveGivenUpKeepTheirPage(t *testing.T) {
 		t.Errorf("%d outages go on, and none pages", len(all))
 	}
 }
+
+func TestAnOutageGoesOnAsOneWhileItsCallersAreSummed(t *testing.T) {
+	const callers, hit = 200, 40
+	apart := func(bad int64) []outage.Row { return append(crowd(0, hit, 5, bad), crowd(hit, callers, 5, 0)...) }
+	for name, play := range map[string]func(*scene){
+		"for a window": func(s *scene) {
+			s.flows(8, apart(5)...).flows(1, row(outage.Others, 5*callers, 5*hit)).flows(3, apart(5)...).flows(5, apart(0)...)
+		},
+		"to its end": func(s *scene) {
+			s.flows(8, apart(5)...).flows(4, row(outage.Others, 5*callers, 5*hit)).flows(5, row(outage.Others, 5*callers, 0))
+		},
+		"from its start": func(s *scene) {
+			s.flows(8, row(outage.Others, 5*callers, 5*hit)).flows(4, apart(5)...).flows(5, apart(0)...)
+		},
+	} {
+		s := new(scene).flows(10, apart(0)...)
+		if play(s); len(s.ended) != 1 || s.state.GoesOn() || s.ended[0].Since != 11 || s.ended[0].Until != 23 {
+			t.Errorf("%s: %d outages go on, and these have ended: %.300v", name, len(s.state.Ongoing()), fmt.Sprint(s.ended))
+		}
+	}
+}

@@ -105,7 +105,7 @@ func (j *judging) findOnPaths() {
 func (j *judging) openSince(w hop.Window, cells []cell) *open {
 	for i := range slices.Backward(j.Open) {
 		o := &j.Open[i]
-		if mild := max(sum(cells).share(), sum(o.Cells).share()) < worseShare; o.Kind == j.kind && (o.Since >= w-together || mild && o.Since >= w-standsAfter) {
+		if mild := max(sum(cells).share(), sum(o.Cells).share()) < worseShare; o.Kind == j.kind && (o.Since >= w-together || mild && o.Since >= w-standsAfter || j.goesOnInSum(o, w)) {
 			return o
 		}
 	}

@@ -3,10 +3,18 @@ package outage
 import (
 	"cmp"
 	"slices"
+
+	"github.com/leasemap/leasemap/internal/base/hop"
 )
 
 // Others is the caller that stands for those of a service which are too many to judge apart. No service has that name.
 const Others = "(others)"
+
+// goesOnInSum reports whether an outage's victims were failing about when some trouble began, and may be in this window's sum.
+func (j *judging) goesOnInSum(o *open, began hop.Window) bool {
+	_, summed := slices.BinarySearchFunc(j.signal.Rows, Others, func(r Row, caller string) int { return cmp.Compare(r.Caller, caller) })
+	return summed && o.Last >= began-together
+}
 
 // countPaths counts those of all detectors.
 func (s *State) countPaths() (n int) {
