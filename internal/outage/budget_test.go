@@ -2,6 +2,7 @@ package outage_test
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -107,5 +108,17 @@ func TestAnOutageGoesOnAsOneWhileItsCallersAreSummed(t *testing.T) {
 		if play(s); len(s.ended) != 1 || s.state.GoesOn() || s.ended[0].Since != 11 || s.ended[0].Until != 23 {
 			t.Errorf("%s: %d outages go on, and these have ended: %.300v", name, len(s.state.Ongoing()), fmt.Sprint(s.ended))
 		}
+	}
+}
+
+func TestAnEndAllocatesInProportionToItsVictims(t *testing.T) {
+	const callers, mostBytes = 3000, 20_000
+	s := new(scene).flows(3, crowd(0, callers, 10, 0)...).flows(2, crowd(0, callers, 10, 10)...).flows(2, crowd(0, callers, 10, 0)...)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	s.flows(1, crowd(0, callers, 10, 0)...)
+	runtime.ReadMemStats(&after)
+	if each := (after.TotalAlloc - before.TotalAlloc) / callers; len(s.ended) != 1 || each > mostBytes {
+		t.Errorf("%d outages have ended, at %d bytes a victim", len(s.ended), each)
 	}
 }
