@@ -6,6 +6,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/outage"
 )
 
@@ -17,7 +18,7 @@ func crowd(from, to int, calls, bad int64) (rows []outage.Row) {
 	return rows
 }
 
-func (s *scene) packedBytes() int { return len(new(outage.Packer).Pack(&s.state).Data) }
+func (s *scene) packedBytes() int { return len(codec.Append(nil, new(outage.Packer).Pack(&s.state))) }
 
 func TestAnOutageCostsNoMoreAsItAgesAndCountsEveryCall(t *testing.T) {
 	const young, old = 20, 130

@@ -16,6 +16,29 @@ func (j *judging) goesOnInSum(o *open, began hop.Window) bool {
 	return summed && o.Last >= began-together
 }
 
+// NameOnly gives an outage a list with only so many of its victims, and its relays. One named Others has the sum of the rest.
+func (o *Outage) NameOnly(n int) {
+	var named []Victim
+	rest := Victim{Path: Path{Caller: Others}, Since: hop.Forever.Window()}
+	goesOn := false
+	for i := range o.Victims {
+		switch v := &o.Victims[i]; {
+		case v.Caller != Others && (i < n || v.Relay && !v.Behind):
+			named = append(named, *v)
+		case !v.Behind && !v.isMachine(): // A relay has the former's calls, and the latter's never count.
+			rest.Since, rest.Until, rest.LastBad, goesOn = min(rest.Since, v.Since), max(rest.Until, v.Until), max(rest.LastBad, v.LastBad), goesOn || v.Until == 0
+			rest.Count, rest.Recent, rest.Ports = rest.plus(v.Count), rest.Recent.plus(v.Recent), head(inserted(rest.Ports, v.Ports...), maxPorts)
+		}
+	}
+	if goesOn {
+		rest.Until = 0
+	}
+	if o.Victims = named; rest.Bad > 0 {
+		at, _ := slices.BinarySearchFunc(named, rest.Path, Victim.Compare)
+		o.Victims = slices.Insert(named, at, rest)
+	}
+}
+
 // countPaths counts those of all detectors.
 func (s *State) countPaths() (n int) {
 	for i := range s.Lanes {

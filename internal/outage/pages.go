@@ -27,13 +27,22 @@ func (r *Ranked) isDue() bool { return r.isFailing() && r.mayPage() }
 // findRoots returns the outages that nothing explains, once it has dropped the causes that would lose a page.
 func findRoots(outages []Ranked, causes map[int][]int) map[int]bool {
 	all, followed := make([]int, len(outages)), map[int]bool{}
+	takesPage := map[int]bool{} // Each asks all its victims, and may be the cause of as many outages.
+	isPassedOver := func(cause int) bool {
+		takes, known := takesPage[cause]
+		if !known {
+			takes = outages[cause].takesPage()
+			takesPage[cause] = takes
+		}
+		return !takes
+	}
 	var follow func(effect int)
 	follow = func(effect int) {
 		if followed[effect] {
 			return
 		}
 		followed[effect] = true
-		causes[effect] = slices.DeleteFunc(causes[effect], func(cause int) bool { return !outages[cause].takesPage() })
+		causes[effect] = slices.DeleteFunc(causes[effect], isPassedOver)
 		for _, cause := range causes[effect] {
 			follow(cause)
 		}

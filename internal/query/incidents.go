@@ -65,8 +65,11 @@ func incidentsOf(records []outage.Ranked) (all []*incident) {
 		sorted[i] = &records[i]
 	}
 	slices.SortStableFunc(sorted, func(a, b *outage.Ranked) int {
-		return cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.Since, b.Since), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Region, b.Region),
-			cmp.Compare(a.CountedBy, b.CountedBy), slices.CompareFunc(a.Victims, b.Victims, func(v, w outage.Victim) int { return v.Compare(w.Path) }))
+		by := cmp.Or(cmp.Compare(a.Service, b.Service), cmp.Compare(a.Since, b.Since), cmp.Compare(a.Kind, b.Kind), cmp.Compare(a.Region, b.Region), cmp.Compare(a.CountedBy, b.CountedBy))
+		if by != 0 {
+			return by
+		}
+		return slices.CompareFunc(a.Victims, b.Victims, func(v, w outage.Victim) int { return v.Compare(w.Path) })
 	})
 	var pairs [][2]int
 	unsure := map[*outage.Ranked]bool{}
@@ -89,7 +92,8 @@ func incidentsOf(records []outage.Ranked) (all []*incident) {
 	for _, p := range pairs {
 		if a, b := of[p[0]], of[p[1]]; !a.has(b.sharesCalls) {
 			*a = incident{records: slices.Concat(a.records, b.records), since: min(a.since, b.since), until: laterEnd(a.until, b.until)}
-			for i := range of {
+			first, _ := slices.BinarySearchFunc(sorted, a.service(), func(o *outage.Ranked, s string) int { return cmp.Compare(o.Service, s) })
+			for i := first; i < len(of) && sorted[i].Service == a.service(); i++ {
 				if of[i] == b {
 					of[i] = a
 				}

@@ -31,8 +31,8 @@ func (t *tally) add(size int) { t[classOf(size)] += size }
 
 // crowded returns which sizes to cut down, if that takes away one part in so many. It takes the classes that have the most in all,
 // so a mesh goes before one service that is larger than any of the mesh's.
-func (t tally) crowded(oneIn int) func(size int) bool {
-	surplus, cut := -pathBound.all, [len(t)]bool{}
+func (t tally) crowded(within bound, oneIn int) func(size int) bool {
+	surplus, cut := -within.all, [len(t)]bool{}
 	for _, sum := range t {
 		surplus += sum
 	}
@@ -41,7 +41,7 @@ func (t tally) crowded(oneIn int) func(size int) bool {
 		class := slices.Index(t[:], most)
 		cut[class], t[class], surplus = true, 0, surplus-most/oneIn
 	}
-	return func(size int) bool { return size > pathBound.each || size > fewPaths && cut[classOf(size)] }
+	return func(size int) bool { return size > within.each || size > fewPaths && cut[classOf(size)] }
 }
 
 // crowded returns which counts of paths the next step must halve.
@@ -50,7 +50,37 @@ func (b *State) crowded() func(paths int) bool {
 	for _, s := range b.services {
 		t.add(s.State.Paths)
 	}
-	return t.crowded(2)
+	return t.crowded(pathBound, 2)
+}
+
+// victimBound is for the outages that go on, and for those that end together. Each view has them, and must fit in a frame. It is a variable for tests.
+var victimBound = bound{all: 320_000, each: 320_000}
+
+// nameFewer keeps some records' victims within that, and returns the time of each service for which it has summed some.
+func nameFewer(records []outage.Record, end hop.Window) map[Name]Doubt {
+	var t tally
+	for i := range records {
+		t.add(len(records[i].Victims))
+	}
+	crowded, doubts := t.crowded(victimBound, 1), map[Name]Doubt{}
+	for i := range records {
+		if r := &records[i]; crowded(len(r.Victims)) {
+			name := Name{Service: r.Service, Region: r.Region}
+			doubts[name] = Doubt{From: min(r.Since, cmp.Or(doubts[name].From, r.Since)), To: end}
+			r.NameOnly(fewPaths)
+		}
+	}
+	return doubts
+}
+
+// boundEnded is nameFewer for a new state's outages that have ended.
+func (b *State) boundEnded() {
+	doubts := nameFewer(b.ended, b.end)
+	for i := 0; len(doubts) > 0 && i < len(b.services); i++ {
+		if d, has := doubts[b.services[i].Name]; has {
+			b.services[i].judged = b.services[i].doubting(d)
+		}
+	}
 }
 
 // makeRoom halves the paths of a service that is crowded, and notes whether it may have new ones.

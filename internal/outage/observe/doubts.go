@@ -34,9 +34,9 @@ type Doubted struct {
 func (s *judged) doubting(d Doubt) *judged {
 	all := slices.DeleteFunc(slices.Clone(s.Doubts), func(old Doubt) bool { return d.To-old.To > forgetAfter })
 	if n := len(all) - 1; n >= 0 && all[n].Bug == d.Bug && all[n].To+history.Minute >= d.From {
-		all[n].To = d.To
+		all[n].From, all[n].To = min(all[n].From, d.From), d.To
 	} else if all = append(all, d); len(all) > maxDoubts {
-		all[1].From, all[1].Bug = all[0].From, all[0].Bug || all[1].Bug
+		all[1].From, all[1].Bug = min(all[0].From, all[1].From), all[0].Bug || all[1].Bug
 		all = all[1:]
 	}
 	s = s.with(s.State)
@@ -102,15 +102,27 @@ func (b *State) Bug() string { return b.bug }
 
 // Report returns the outages that go on, and the doubts, each by service.
 func (b *State) Report() (ongoing []outage.Record, doubted []Doubted) {
+	if b == nil {
+		return nil, nil
+	}
 	var packer outage.Packer
-	for i := 0; b != nil && i < len(b.services); i++ {
-		s := b.services[i].judged
+	var stuck []Name
+	for _, s := range b.services {
 		if s.State.Live != nil && contained(func() {
 			own := packer.Unpack(&s.State).Ongoing()
 			s.Trace.Explain(own)
 			ongoing = s.appendRecords(ongoing, own, false)
 		}) != "" {
-			s = s.doubting(Doubt{From: b.end - 1, To: b.end, Bug: true})
+			stuck = append(stuck, s.Name)
+		}
+	}
+	more := nameFewer(ongoing, b.end)
+	for _, name := range stuck {
+		more[name] = Doubt{From: b.end - 1, To: b.end, Bug: true}
+	}
+	for _, s := range b.services {
+		if d, has := more[s.Name]; has {
+			s.judged = s.doubting(d)
 		}
 		if len(s.Doubts) > 0 {
 			doubted = append(doubted, Doubted{s.Name, s.Doubts})

@@ -221,3 +221,35 @@ func BenchmarkHostile(b *testing.B) {
 		})
 	}
 }
+
+func TestTooManyVictimsAreListedAsASumThatStillPages(t *testing.T) {
+	const services, failsUntil = 60, 6
+	set(t, &victimBound, bound{all: 1000, each: 1000})
+	s := newScene(t, services, 1, compat.Newest)
+	s.playHostile(func(window, _, end int, call func(int, bool)) {
+		for caller := firstHostile; caller < end; caller++ {
+			call(caller, window > 0 && window < failsUntil)
+		}
+	}, 0, first+1)
+	check := func(b *State, records []outage.Record) {
+		t.Helper()
+		for _, r := range records {
+			var bad int64
+			for _, v := range r.Victims {
+				bad += v.Bad
+			}
+			if isPlain := r.Service == "service-1"; bad != r.Bad || len(r.Victims) > fewPaths+1 || (len(doubtsOf(b)[r.Service]) == 0) != isPlain {
+				t.Fatalf("%s has %d victims with %d of its %d bad calls, and the doubts %v", r.Service, len(r.Victims), bad, r.Bad, doubtsOf(b)[r.Service])
+			}
+		}
+	}
+	var b *State
+	for at := first; len(b.Ended()) == 0; at++ {
+		if b = b.Step(s.input(at)); at == first+failsUntil-1 {
+			if check(b, b.Ongoing()); !slices.Equal(paging(b)["service-1"], []string{"service-2"}) || !slices.Contains(paging(b)["service-59"], outage.Others) {
+				t.Errorf("the pages are %.200v", fmt.Sprint(paging(b)))
+			}
+		}
+	}
+	check(b, b.Ended())
+}

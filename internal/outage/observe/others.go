@@ -78,7 +78,7 @@ func (c *census) add(windows []shard.WindowRows) {
 
 // summed returns the crowds that are judged by their sums.
 func (c *census) summed() map[crowd]bool {
-	crowded, summed := c.tally.crowded(1), map[crowd]bool{}
+	crowded, summed := c.tally.crowded(pathBound, 1), map[crowd]bool{}
 	for own, weight := range c.large {
 		if crowded(weight) {
 			summed[own] = true

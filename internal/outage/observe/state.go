@@ -138,6 +138,7 @@ func (b *State) Step(in *Input) *State {
 		}
 		next.bug, next.unshared = cmp.Or(next.bug, t.bug), next.unshared+t.unshared
 	}
+	next.boundEnded()
 	next.forgetIdlest(in, b)
 	return next
 }
