@@ -39,10 +39,46 @@ Three nodes of 2 GiB each, on a busy machine, one run each. A plain service fail
 | 2,200 services, three windows | 0 | 19 s | 1,030 MiB |
 | 2,200, and all of it fails | 0 | 24 s | 1,254 MiB |
 | 1,400, just within the bound | 0 | 24 s | 1,037 MiB |
-| 810, and all of it fails, just within the bound | **10** | 18 s | All |
+| 810, and all of it fails, just within the bound | **10**, and 0 since victims are packed | 35 s | 774 MiB |
+
+## Victims
+
+The last row's 656,000 victims were copied for each window that is not final, at 430 bytes each, and a victim of a long outage had 120 cells of 80 bytes on top. The bound can't be much lower, since 300,000 paths that all fail must keep their names.
+
+| Choice | Result |
+|---|---|
+| Keep only the newest states of such a chain | By itself, 3 deaths on 2 GiB. It is kept for states that add over 8 MiB each |
+| Share cells between states, in arrays that only grow | Not built. Each pass over a changed window forks them, and a step would still walk 120 cells |
+| **Pack states with outages like the rest, with a byte for a cell that repeats the last** | A victim takes about 80 bytes at rest, and an idle one's bytes are shared. Relays stay whole, as their cells name every caller |
+| **A budget of cells** | A detector's members share 120,000, with 16 each at least. Where nearly all calls fail, old cells can date nothing, so those who fail wholly keep 16 |
+| **4 cells where thousands fail wholly** | With 16, five dead services with 9,000 callers took 0.8 GiB and paged, but had not worked off a backlog after 150 s. With 4 they had |
+| Give such a chain the lanes of large windows | 0 of 72 scrapes were fresh, against 8 without, both with 16 cells. The backlog's pass got few turns |
+
+No cell of an outage's stretch is folded, so severity does not change. An outage of up to 1,000 victims in which some calls get through keeps all its cells.
+
+With no deaths left, a plain outage beside that mesh still did not page. A view of 656,000 victims is over a frame, so no follower could copy it, and `takesPage` summed a cause's victims once for each effect, which was over 5 s a scrape. Now the outages that go on name 320,000 victims, by the same classes as a window, and so do those that end in one step.
+
+## Names
+
+- An outage keeps 10,000 members that have been idle for an hour, and 10,000 victims that left so long ago. Older ones are one victim, `(others)`. A member whose weight the outage needs is never summed, or callers that gave up would lose their page to a stray. So no more stay than its stretch has calls.
+- Beyond 50,000 services, the idlest that hold no address are forgotten, and beyond 250,000 any idle ones. By age alone, a stream of jobs would displace the open ports of a service that is called once a week.
+
+## Saying so
+
+A service records the windows in which its callers were summed, and answers about it and that time warn with `unjudged`. One list for all services was simpler, but a standing mesh would then put a notice on every answer. A sum makes no answer stale, or no page could ever resolve beside one.
+
+A panic in one service's step leaves that service as it was, so its page stands, and is recorded in the same way. That does make the list of outages stale, and `status` names the service. Starting it anew at once would forget its open ports, and its outage would then only warn. That is done after an hour.
+
+## The scrape
+
+It has a gate of its own, takes its age from the judge's view and not from the shards, and describes one victim of each outage. It still reads a shard for a failed relay, and gives up on that after 1 s. A region gets 1.5 s, or 14 s in a question, and is then asked no more. One deadline for the whole scrape would have left no time for the healthy regions' second round.
+
+An outage that is older than the range brought all its service's records along. Now it brings those that began within 45 minutes of it, and all that a chain of joins leads to. That is exact in one region. A chain that alternates between regions for over 45 minutes may be cut.
 
 ## What is left
 
-- The last row. Its 656,000 victims are copied for each window that is not final, at about 430 bytes each. The bound can't be much lower, since 300,000 paths that all fail must keep their names. Victims must become cheaper. It is the known issue many-victims. Keeping only the newest states of such a chain still gave 3 deaths on 2 GiB, and none on 3 GiB, so it was not kept. With 300,000 victims no node died, with it or before any of this.
-- An outage whose victims come to be summed no longer sees their calls. It lasts until they are apart again, or for its idle hour.
-- One callee's rows are read at once, and a window's rows by upstream are not weighed.
+- A step unpacks a service even if its victims are idle. Beside the mesh of 810 that failed, pages come in 35 s, but most scrapes were stale on a busy machine.
+- An outage whose victims come to be summed [goes on in the sum](bugs/sluices-2.md) only if that shows it. Otherwise it lasts until they are apart again, or for its idle hour.
+- One callee's rows are read at once, and a window's rows by upstream are not weighed. Bounding those needs a shard that sums, which is a new question on the wire.
+- The scrape that pages has no series for a service that is summed.
+- A question about a month still compares each victim with each outage of its caller, though only by their times.
