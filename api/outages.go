@@ -135,7 +135,7 @@ type Victim struct {
 	Relay bool `json:"relay,omitempty"`
 	// RejectedAt is the front or proxy at which its calls failed, if they did not get as far as the service.
 	RejectedAt string `json:"rejected_at,omitempty"`
-	// Ports has some of those at which its calls failed: the service's behind a virtual IP, or those of the middlebox that refused them.
+	// Ports has some of those at which its calls failed: for rejected calls the service's if a virtual IP's route names it, or else the one that was dialled.
 	Ports []uint16 `json:"ports,omitempty"`
 	// Expected is the reason that was given, if its failures are expected. They then never page.
 	Expected string `json:"expected,omitempty"`

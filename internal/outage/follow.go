@@ -188,10 +188,11 @@ func (p *path) isBystander(o *open, shown cell) bool {
 // isRejectedForDarkPorts reports whether a virtual IP has rejected some members' calls, and no flow of this window got through to a port that those were for.
 func (j *judging) isRejectedForDarkPorts(members []*path) (dark bool) {
 	for i := 0; j.kind == FailedFlows && i < len(members); i++ {
-		if shares(j.w.OpenPorts, members[i].RejectedPorts) {
+		ports := members[i].rejectedPorts()
+		if shares(j.w.OpenPorts, ports) {
 			return false
 		}
-		dark = dark || len(members[i].RejectedPorts) > 0
+		dark = dark || len(ports) > 0
 	}
 	return dark
 }
@@ -291,7 +292,7 @@ func (j *judging) recover(o *open, first int) {
 func (j *judging) leave(o *open, p *path, n int, until hop.Window) {
 	o.addVictims(p, n, until)
 	p.Outage, p.Hurt, p.Recent, p.Logged = 0, nil, Count{}, Count{}
-	p.Elsewhere, p.Ports, p.RecentPorts = 0, nil, nil
+	p.Elsewhere, p.Ports, p.RecentPorts, p.RejectedPorts = 0, nil, nil, nil
 	p.clear(len(p.Cells))
 	p.Past, p.PastBehind = past{From: j.w.At}, nil
 }

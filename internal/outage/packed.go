@@ -300,6 +300,7 @@ func (c *coder) calls(own *cell) {
 	number(c, &own.Elsewhere)
 	for k := range list(c, &own.Ports, &c.arena.failures) {
 		number(c, &own.Ports[k].Port)
+		c.flag(&own.Ports[k].Rejected)
 		number(c, &own.Ports[k].Bad)
 	}
 	if !c.has(own.Relay != nil) {

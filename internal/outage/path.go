@@ -33,11 +33,10 @@ type path struct {
 	// Untried has the calls that were behind it in windows with no attempt, which have no cell.
 	Untried []pastEntry
 	Through rhythm
-	// Ports has those at which a member has failed beyond chance, and RecentPorts those of the latest stretch that had any.
-	Ports, RecentPorts []uint16
-	RejectedAt         string
-	RejectedPorts      []uint16
-	Upstream           uint32
+	// Ports has those at which a member has failed beyond chance, and RecentPorts and RejectedPorts those of the latest stretch that had any.
+	Ports, RecentPorts, RejectedPorts []uint16
+	RejectedAt                        string
+	Upstream                          uint32
 	// Declined is above zero if most of its latest bad calls were declined.
 	Declined int64
 	// Elsewhere has its good calls to other ports than its outage's, since its last cell.
@@ -170,20 +169,15 @@ func (j *judging) count(p *path, rows []Row, known *path) bool {
 	var declined int64
 	for i := range rows {
 		r, part := &rows[i], j.part(rows, i, known)
-		if c.Count = c.plus(part); part.Bad > 0 && r.Port != 0 {
-			if c.Ports == nil {
-				c.Ports = j.lists.failures.take(1)
-			}
-			c.Ports = append(c.Ports, failures{Port: r.Port, Bad: part.Bad})
-		}
+		c.Count, c.Ports = c.plus(part), j.withFailures(c.Ports, r, part.Bad)
 		if r.Declined {
 			declined += part.Bad
 		}
 		if part.Bad > 0 && r.RejectedAt != "" && (rejectedAt == "" || !p.entersBy(r.RejectedAt)) { // Via names a middlebox anyway, and only this a virtual IP.
 			p.RejectedAt, p.Upstream, rejectedAt = r.RejectedAt, r.Upstream, r.RejectedAt
 		}
-		if part.Bad > 0 {
-			p.noteFailed(r, j.w.At)
+		if part.Bad > 0 && r.Released {
+			p.Released = j.w.At
 		}
 		if len(r.Behind) > 0 && j.kind <= ClosedPort {
 			relayRow = r
@@ -218,14 +212,19 @@ func (j *judging) count(p *path, rows []Row, known *path) bool {
 	return true
 }
 
-// noteFailed keeps where a row's bad calls were meant to go.
-func (p *path) noteFailed(r *Row, at hop.Window) {
-	if r.RejectedPort != 0 && r.RejectedPort != scanned && len(p.RejectedPorts) < maxPorts {
-		p.RejectedPorts = inserted(p.RejectedPorts, r.RejectedPort)
+// withFailures returns a cell's ports with those of a row's bad calls. A rejected flow always has one, so that no other port's declaration covers it.
+func (j *judging) withFailures(ports []failures, r *Row, bad int64) []failures {
+	f := failures{Port: r.Port, Bad: bad}
+	if r.Port == 0 && r.RejectedAt != "" && j.kind <= Refused {
+		f.Port, f.Rejected = cmp.Or(r.RejectedPort, scanned), true
 	}
-	if r.Released {
-		p.Released = at
+	if bad <= 0 || f.Port == 0 {
+		return ports
 	}
+	if ports == nil {
+		ports = j.lists.failures.take(1)
+	}
+	return append(ports, f)
 }
 
 // trimPaths drops the cells that can be no outage's start, and the paths that have been idle for a day.
@@ -284,7 +283,7 @@ func (p *path) clear(n int) {
 func (p *path) drop(n int) {
 	p.Cleared, p.Cells = p.Cells[n-1].At, p.Cells[n:]
 	if len(p.Cells) == 0 {
-		p.Cells, p.RejectedAt, p.RejectedPorts, p.Upstream = nil, "", nil, 0
+		p.Cells, p.RejectedAt, p.Upstream = nil, "", 0
 	}
 }
 

@@ -15,11 +15,12 @@ import (
 // maxPorts bounds a victim's ports, as of a scan.
 const maxPorts = 16
 
-// failures are the bad calls at one port.
+// failures are the bad calls at one port. Rejected ones were only meant for it, and so make no port dark.
 type failures struct {
-	_    struct{} `cbor:",toarray"`
-	Port uint16
-	Bad  int64
+	_        struct{} `cbor:",toarray"`
+	Port     uint16
+	Rejected bool
+	Bad      int64
 }
 
 // failingPorts returns, in order, those whose failures in some cells are so much evidence, even if all good calls were theirs.
@@ -32,6 +33,8 @@ func failingPorts(cells []cell, usual, evidence float64) []uint16 {
 type portTally struct {
 	bad  []failures
 	good int64
+	// rejected says which of the failures it takes.
+	rejected bool
 }
 
 func (t portTally) plus(cells []cell) portTally {
@@ -39,6 +42,9 @@ func (t portTally) plus(cells []cell) portTally {
 		c := &cells[i]
 		t.good += c.Calls - c.Bad + c.Elsewhere
 		for _, f := range c.Ports {
+			if f.Rejected != t.rejected {
+				continue
+			}
 			if n := len(t.bad) - 1; n >= 0 && t.bad[n].Port == f.Port {
 				t.bad[n].Bad += f.Bad
 			} else {
@@ -73,13 +79,22 @@ func (p *path) ports() []uint16 {
 	return ports[:min(len(ports), maxPorts)]
 }
 
+// rejectedPorts is ports for the calls that were rejected in front of the service, of the latest stretch that had any.
+func (p *path) rejectedPorts() []uint16 {
+	if len(p.RecentPorts)+len(p.RejectedPorts) > 0 || p.RejectedAt == "" {
+		return p.RejectedPorts
+	}
+	return portTally{rejected: true}.plus(p.Cells).failing(p.usual(), 0)
+}
+
 // notePorts follows a window with bad calls.
 func (j *judging) notePorts(o *open, members []*path) {
 	var all portTally
 	for _, p := range members {
 		cells := from(p.Cells, o.Stretch[0].At)
-		if ports := failingPorts(cells, p.usual(), strong); len(ports) > 0 {
-			p.RecentPorts = ports[:min(len(ports), maxPorts)]
+		ports, rejected := failingPorts(cells, p.usual(), strong), portTally{rejected: true}.plus(cells).failing(p.usual(), strong)
+		if len(ports)+len(rejected) > 0 {
+			p.RecentPorts, p.RejectedPorts = head(ports, maxPorts), head(rejected, maxPorts)
 			p.Ports = inserted(p.Ports, p.RecentPorts...)
 		}
 		all = all.plus(cells)

@@ -158,3 +158,26 @@ func TestAnOutageAtAVirtualIPHasThePortThatItsCallsWereFor(t *testing.T) {
 		}
 	}
 }
+
+func TestAVictimHasThePortsOfItsRejectedCallsOnlyWhileThoseAreBeyondChance(t *testing.T) {
+	retired := row("web", 10, 10)
+	retired.Port = 9090
+	window := func(rejected int64, port uint16) outage.Window {
+		r := row("web", rejected, rejected)
+		r.RejectedAt, r.RejectedPort = "vip", port
+		return outage.Window{OpenPorts: []uint16{8080}, Flows: signal(row("web", 100-rejected, 0), retired, r)}
+	}
+	s := new(scene).repeat(30, outage.Window{OpenPorts: []uint16{8080, 9090}, Flows: signal(row("web", 110, 0))})
+	for i, c := range []struct {
+		windows int
+		w       outage.Window
+		want    []uint16
+	}{
+		{30, window(0, 0), []uint16{9090}}, {1, window(1, 80), []uint16{9090}}, {3, window(100, 80), []uint16{80, 9090}},
+		{40, window(0, 0), []uint16{9090}}, {3, window(100, 0), []uint16{9090, 65535}},
+	} {
+		if all := s.repeat(c.windows, c.w).ranked("db"); !slices.Equal(all[0].Victims[0].Ports, c.want) {
+			t.Errorf("step %d: it has %+v", i, all)
+		}
+	}
+}

@@ -156,11 +156,11 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 	if until == 0 {
 		victims[0].Recent, victims[0].Calls, victims[0].LastBad = p.Recent, all.Calls+p.Elsewhere, all.LastBad
 		victims[0].Tried = p.tried(o)
-		if len(p.RecentPorts) > 0 {
+		if len(p.RecentPorts)+len(p.RejectedPorts) > 0 {
 			victims[0].Ports = p.RecentPorts
 		}
 	}
-	victims[0].Ports = head(inserted(victims[0].Ports, p.RejectedPorts...), maxPorts)
+	victims[0].Ports = head(inserted(victims[0].Ports, p.rejectedPorts()...), maxPorts)
 	served := p.isServed()
 	victims[0].Served = served
 	for _, e := range all.Behind {

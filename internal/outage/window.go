@@ -67,7 +67,7 @@ type Row struct {
 	Parked, ParkedBehind bool
 	// RejectedAt is the virtual IP or proxy at which the bad calls failed, if they did not get as far as the service.
 	RejectedAt string
-	// RejectedPort is the one that they were for: the service's behind a virtual IP, or the middlebox's own. It is 0 if not known.
+	// RejectedPort is the one that they were for: the service's if a virtual IP's route names it, or else the one that was dialled. It is 0 if not known.
 	RejectedPort uint16
 	// Upstream stands for the one in which that proxy found no backend, if its log shows that.
 	Upstream uint32

@@ -8,6 +8,6 @@
 
 **Fix.** Their victim has the backend's port by the route, or the port that was dialled at the middlebox. These make no port dark or closed, since a route may change and good calls at a virtual IP show no port. They only keep callers that have not failed from [ending the outage](relays-4.md).
 
-**Cost.** A declaration for a virtual IP needs its backend's port, if the two differ.
+**Cost.** A declaration for a virtual IP needs its backend's port, if the route names one that differs.
 
 **Test.** `TestAnOutageAtAVirtualIPHasThePortThatItsCallsWereFor` in `internal/outage`.

@@ -8,6 +8,6 @@
 
 **Fix.** While a source that went with the last failure is missing, only members that have failed can end an outage. So it is while nothing gets through to the port for which a virtual IP rejected calls.
 
-**Cost.** If the route has no backend port and no source is missing, such a scraper still ends an outage whose victims have given up.
+**Cost.** If the route names no backend port and the dialled one differs, no other caller's good calls end such an outage. One whose victims have all gone then pages for the idle hour.
 
 **Test.** `TestOnlyCallersThatHaveFailedEndAnOutageWhoseProbeIsMissing` in `internal/outage`.

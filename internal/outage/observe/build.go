@@ -374,7 +374,7 @@ func (b *builder) addFlows(p *collapse.Path, c *intendedPath, caller hop.Party, 
 		port, _ := b.portAt(service, p.Entry.Service(), p.Port)
 		r := b.pathRow(service, caller, port, n)
 		if c.virtualIP != 0 {
-			r.behind = index(c.virtualIP) + 1
+			r.port, r.behind = cmp.Or(port, p.Port), index(c.virtualIP)+1
 		}
 		if b.rows = append(b.rows, r); r.port != 0 && r.behind == 0 && n.Bad < n.Calls && p.Entry.KeepsPort() && !c.answered {
 			b.rows = append(b.rows, row{service: r.service, caller: r.service, signal: answered, port: r.port})
