@@ -71,7 +71,7 @@ func (j *judging) follow(o *open) {
 	}
 	var cells []cell
 	members, shown := j.members(o.ID), o.lastShown()
-	hidden := j.w.of(j.kind).hides(o.Last) || j.isRejectedForDarkPorts(members)
+	hidden := j.w.lacksReporterOf(o.Last) || j.isRejectedForDarkPorts(members)
 	if slices.ContainsFunc(members, func(p *path) bool { return p.Last == j.w.At && !p.isBystander(o, shown) && (!hidden || p.hasFailed(o)) }) {
 		cells, _ = summed(members, j.w.At)
 	}
@@ -310,7 +310,7 @@ func (j *judging) end(o *open, how Ending, after cell) {
 		j.leave(o, p, len(p.Cells)-len(from(p.Cells, after.At)), after.At)
 	}
 	if last := o.OutOfSight; last != nil && how != Shifted {
-		after, o.Victims = cell{At: last.Until, Before: last.Before}, last.Victims
+		how, after, o.Victims = NotSeenToRecover, cell{At: last.Until, Before: last.Before}, last.Victims
 	}
 	for _, v := range o.Victims {
 		if v.Until > j.w.At { // It failed at a closed port in the very window in which that answered.

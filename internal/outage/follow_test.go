@@ -71,6 +71,10 @@ func TestAQuietBystanderNeverEndsAnOutageWhoseProbeIsMissing(t *testing.T) {
 	}
 }
 
+func silentFrom(w hop.Window) outage.Watch {
+	return outage.Watch{Missing: []hop.Window{w}, Silent: []hop.Window{w}}
+}
+
 func TestACallersMachinesThatWereServedAllAlongEndNoOutageWhoseProbeIsMissing(t *testing.T) {
 	for seed := range uint64(20) {
 		random, s := rand.New(rand.NewPCG(seed, 6)), new(scene)
@@ -83,7 +87,7 @@ func TestACallersMachinesThatWereServedAllAlongEndNoOutageWhoseProbeIsMissing(t 
 		}
 		play(60, rate, 0.003, outage.Watch{})
 		play(12, rate, share, outage.Watch{})
-		earlier, missing := *s, outage.Watch{Missing: []hop.Window{s.now + 1}}
+		earlier, missing := *s, silentFrom(s.now+1)
 		if paged := play(200, rate*(1-share), 0.003, missing); paged != 200 || s.ranked("db")[0].UnwatchedSince != earlier.now+1 {
 			t.Errorf("seed %d: it paged in %d of 200 windows, and has %+v", seed, paged, s.ranked("db"))
 		}
@@ -97,7 +101,7 @@ func TestACallersMachinesThatWereServedAllAlongEndNoOutageWhoseProbeIsMissing(t 
 			t.Errorf("seed %d: once the probe is retired, %+v has ended as %+v", seed, was, s.ended)
 		}
 		// A machine of the service took its probe with it, and the failed calls had been tried again elsewhere.
-		if *s = earlier; play(6, rate*(1-share), 0.003, outage.Watch{Missing: []hop.Window{s.now - 11}}) > 1 {
+		if *s = earlier; play(6, rate*(1-share), 0.003, silentFrom(s.now-11)) > 1 {
 			t.Errorf("seed %d: a probe that was gone before the failures holds the page", seed)
 		}
 	}
@@ -111,7 +115,7 @@ func TestOnlyCallersThatHaveFailedEndAnOutageWhoseProbeIsMissing(t *testing.T) {
 		"a job beside it":      func(n int) []outage.Row { return []outage.Row{row("job", int64(n%150/149), 0), row("scraper", 1, 0)} },
 	} {
 		s := new(scene).flows(60, row("scraper", 1, 0), row("web", 20, 0)).flows(2, row("web", 20, 20))
-		watch := outage.Watch{Missing: []hop.Window{s.now + 1}}
+		watch := silentFrom(s.now + 1)
 		for n := range 500 {
 			if s.repeat(1, outage.Window{Flows: signal(calls(n)...), Watch: watch}); !s.pagesAfter() {
 				t.Errorf("%s: no page after %d windows, and %+v has ended", name, n, s.ended)

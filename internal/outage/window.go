@@ -107,8 +107,10 @@ type Signal struct {
 type Watch struct {
 	// Missing has, for each source that was, the window from which it has been.
 	Missing []hop.Window
-	// Behind has the windows that sources which only trail have reached, and Stalled those of the ones that stand still, as sound ones may for a moment.
-	Behind, Stalled []hop.Window
+	// Behind has the windows that sources which only trail have reached.
+	Behind []hop.Window
+	// Silent has those of the sources that send nothing at all, as sound ones may for a moment. One that loses some flows is only Missing.
+	Silent []hop.Window
 	// Stopped is the latest window in which some probe may have stopped, or 0.
 	Stopped hop.Window
 	// Blind means that all probes were, and Ended that the last source is on record as ended or retired.
@@ -137,10 +139,9 @@ func (w Watch) hides(last hop.Window) bool {
 	return w.Blind || slices.ContainsFunc(w.Missing, isNear) || slices.ContainsFunc(w.Behind, isNear)
 }
 
-// lacksReporterOf reports whether a missing source may have reported the calls that were last seen in a window.
+// lacksReporterOf reports whether a silent source may have reported the calls that were last seen in a window.
 func (w Watch) lacksReporterOf(last hop.Window) bool {
-	wentWithThem := func(from hop.Window) bool { return last <= from && from <= last+missingAfter }
-	return slices.ContainsFunc(w.Missing, wentWithThem) || slices.ContainsFunc(w.Stalled, wentWithThem)
+	return slices.ContainsFunc(w.Silent, func(from hop.Window) bool { return last <= from && from <= last+missingAfter })
 }
 
 // A Finality says what may still change in a window.

@@ -6,7 +6,7 @@
 
 **Cause.** A bystander was known only by its calls from the time of the failures.
 
-**Fix.** While a source that went with the last failure is missing, only members that have failed can end an outage. So it is while nothing gets through to the port for which a virtual IP rejected calls.
+**Fix.** While a source that went with the last failure is silent, only members that have failed can end an outage. So it is while nothing gets through to the port for which a virtual IP rejected calls.
 
 **Cost.** If the route names no backend port and the dialled one differs, no other caller's good calls end such an outage. One whose victims have all gone then pages for the idle hour.
 

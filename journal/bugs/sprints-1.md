@@ -6,7 +6,7 @@
 
 **Cause.** The fix of [gongs-6](gongs-6.md) holds such an outage, and its end was then sought in the members' last 120 cells.
 
-**Fix.** An outage notes how it would end as it goes out of sight, and ends so unless it is seen to fail again.
+**Fix.** An outage notes how it would end as it goes out of sight, and ends so, as `not_seen_to_recover`, unless it is seen to fail again.
 
 **Cost.** The page still stays, and that is listed. Nothing records which probe reported which calls, so its calls are those of gongs-6, and a bound on the hold would lose that page.
 

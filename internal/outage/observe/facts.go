@@ -137,18 +137,21 @@ func (f *facts) watch(at hop.Window, hasRows bool, finality outage.Finality) (w 
 		if touches(n.From, n.To) {
 			w.Missing = append(w.Missing, n.Onset())
 		}
+		if touches(n.From, n.To) && n.Code == control.SourcesSilent {
+			w.Silent = append(w.Silent, n.Onset())
+		}
 	}
 	if fleet := &f.view.Fleet; finality != outage.Final && fleet.HoldAll < at.End() && f.isBehind() { // No notice says so until the window closes.
 		w.Behind = []hop.Window{fleet.HoldAll.Window(), min(fleet.HoldLive.Window(), at)}
 	}
 	for _, since := range f.abandoned {
 		if finality != outage.Final && at >= since {
-			w.Missing = append(w.Missing, since)
+			w.Missing, w.Silent = append(w.Missing, since), append(w.Silent, since)
 		}
 	}
 	for _, since := range f.stalled {
 		if finality != outage.Final && at >= since {
-			w.Stalled = append(w.Stalled, min(at, since+1)) // Its last flows may be past its progress.
+			w.Silent = append(w.Silent, min(at, since+1)) // Its last flows may be past its progress.
 		}
 	}
 	slices.Sort(w.Missing)

@@ -60,8 +60,16 @@ func TestEachSilentProbeIsMissingFromItsOwnStart(t *testing.T) {
 	if got := facts.watch(first+220, true, outage.Final).Missing; !slices.Equal(got, []hop.Window{first, first + 200}) || len(f.view.Notices) != 2 {
 		t.Errorf("in a final window, sources are missing from %v, by %v", got, f.view.Notices)
 	}
-	if got := facts.watch(first+253, true, outage.Open); !slices.Equal(got.Missing, []hop.Window{first, first + 200}) || !slices.Equal(got.Stalled, []hop.Window{first + 251}) {
+	if got := facts.watch(first+253, true, outage.Open); !slices.Equal(got.Missing, []hop.Window{first, first + 200}) || !slices.Contains(got.Silent, first+251) {
 		t.Errorf("an open window has %+v", got)
+	}
+}
+
+func TestAProbeThatLosesFlowsIsNotSilent(t *testing.T) {
+	f := newFleet(t, 3, 1)
+	f.view.Notices = control.Notices{{Code: control.FlowsLost, Source: "probe", From: first.Start(), To: (first + 40).Start()}}
+	if w := f.input(t, first+5, outage.Final).watch; len(w.Missing) != 1 || len(w.Silent) > 0 {
+		t.Errorf("the watch is %+v", w)
 	}
 }
 
