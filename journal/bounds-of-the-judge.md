@@ -75,6 +75,18 @@ It has a gate of its own, takes its age from the judge's view and not from the s
 
 An outage that is older than the range brought all its service's records along. Now it brings those that began within 45 minutes of it, and all that a chain of joins leads to. That is exact in one region. A chain that alternates between regions for over 45 minutes may be cut.
 
+## Ten times the size
+
+`go test ./internal/outage/observe -run xx -bench Hostile -benchtime 20x -count 3 -cpu 1` builds one final window, steps it and reports its outages. These are the worst of three, on a busy machine.
+
+| Shape | Sizes | CPU, in ms | The book, in MB |
+|---|---|---|---|
+| A mesh, by its pairs | 40,000, 400,000 and 4 million | 32, 322 and 367, since the last is summed | 1.4, 14.6 and 0.3 |
+| A standing failure, by its callers | 600, 6,000 and 60,000 | 8, 53 and **726** | 0.1, 0.5 and 5.1 |
+| Endless names, by their number | 600, 6,000 and 60,000 | 0.4, 4 and **59** | 0.07, 0.7 and 7.5 |
+
+The last step of two shapes costs 14 and 15 times as much, and not 10. The 60,000 callers are over what a step's pooled memory keeps, so it allocates 19 times as much. The names' cause was not sought. Those all hold an address, so none is forgotten yet.
+
 ## What is left
 
 - A step unpacks a service even if its victims are idle. Beside the mesh of 810 that failed, pages come in 35 s, but most scrapes were stale on a busy machine.

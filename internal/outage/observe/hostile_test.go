@@ -189,39 +189,6 @@ func TestIdleVictimsShareTheirBytesWithTheStateBefore(t *testing.T) {
 	}
 }
 
-// BenchmarkHostile steps a window that is 7 minutes into each shape, and reports its outages. The sizes are pairs in a window, or names in all.
-func BenchmarkHostile(b *testing.B) {
-	const age = 40
-	for _, c := range []struct {
-		name string
-		hostile
-		size, services int
-	}{
-		{"mesh", fullMesh, 40_000, 200}, {"mesh", fullMesh, 400_000, 632}, {"mesh", fullMesh, 4_000_000, 2000},
-		{"standing", standingFailure, 600, 600}, {"standing", standingFailure, 6000, 6000}, {"standing", standingFailure, 60_000, 60_000},
-		{"names", endlessNames(age + 1), 600, 600}, {"names", endlessNames(age + 1), 6000, 6000}, {"names", endlessNames(age + 1), 60_000, 60_000},
-	} {
-		b.Run(fmt.Sprint(c.name, "/", c.size), func(b *testing.B) {
-			s := newScene(b, c.services, 1, compat.Newest)
-			s.playHostile(c.hostile, 0, first+2*age)
-			var state *State
-			from := first
-			if c.name == "mesh" { // Its state does not age.
-				from += age - 2
-			}
-			for at := from; at < first+age; at++ {
-				state = state.Step(s.input(at))
-			}
-			rows, _ := s.rowsOf(first+age, 0, 1, shard.Question{})
-			b.ReportAllocs()
-			for b.Loop() {
-				state.Step(NewInput(rows, first+age+1, s.table, s.table.Names(), control.Regions{})).Ongoing()
-			}
-			b.ReportMetric(float64(len(bookOf(b, state))), "book-B")
-		})
-	}
-}
-
 func TestTooManyVictimsAreListedAsASumThatStillPages(t *testing.T) {
 	const services, failsUntil = 60, 6
 	set(t, &victimBound, bound{all: 1000, each: 1000})

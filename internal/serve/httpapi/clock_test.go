@@ -27,7 +27,15 @@ func TestAScrapeWaitsForTheClockToBeConfirmed(t *testing.T) {
 
 func TestAScrapeOfWhatIsFailingWaitsForTheClockToBeConfirmed(t *testing.T) {
 	f := newFixture(t, nil)
-	if f.want(http.StatusOK, "leasemap_failing_up 1", "GET /metrics/failing", ""); f.node.confirmed.Load() != 1 {
+	if f.want(http.StatusOK, "\nleasemap_failing_up 1", "GET /metrics/failing", ""); f.node.confirmed.Load() != 1 {
 		t.Fatalf("a scrape confirmed the clock %d times", f.node.confirmed.Load())
 	}
+}
+
+func TestAScrapeOfWhatIsFailingWaitsForNoReader(t *testing.T) {
+	f := newFixture(t, nil)
+	for _, g := range []*gate{f.server.light, f.server.detail, f.server.graph, f.server.failing, f.server.heavy} {
+		g.slots = 0
+	}
+	f.want(http.StatusOK, "\nleasemap_failing_up 1", "GET /metrics/failing", "")
 }
