@@ -60,7 +60,7 @@ All together, and with the cheaper cells that came with [the bounds](bounds-of-t
 | A pass began again after one failed read | | A recent pass that has taken a second is kept through six failures |
 | [Judges that went round](bugs/brinks-4.md) when short of memory | Each dropped everything every 10 s | A leader gives way once in 5 minutes, unless it is over its limit. A follower stays away while it has little |
 
-The first two rows are from real programs, one run each. The rest were shown only on a simulated clock, in `pace_test.go`, but for the failed read, which has no test.
+The first two rows are from real programs, one run each. The rest were shown only on a simulated clock, in `pace_test.go`.
 
 **Costs.** Between 200,000 and 500,000 rows a new leader now starts cold, which takes a few seconds, and an open window is read again at nine times its age in place of three. In a first view of 6 windows, an outage that ended
 since the checkpoint may seem to go on until the longer view comes.

@@ -52,6 +52,26 @@ func TestAStepChangesNoEarlierStateAndAStoredOneGoesOnAlike(t *testing.T) {
 	}
 }
 
+// A state in which an outage has just opened keeps its relays as they are, and they were stepped in the packer's arena.
+func TestAPackedStateOutlastsThePackersNextUse(t *testing.T) {
+	var packer outage.Packer
+	relayed := func(client string, calls, bad int64) (rest outage.Packed) {
+		for at := range hop.Window(10) {
+			relay := row("gateway", calls, bad*int64(at/9))
+			relay.Relay, relay.Port, relay.Behind = true, 80, []outage.Entry{{Path: outage.Path{Caller: client, Via: "gateway"}, Calls: calls}}
+			w := outage.Window{At: 1 + at, Finality: outage.Final, OpenPorts: []uint16{80}, Flows: outage.Signal{Rows: []outage.Row{relay}}}
+			next, _ := outage.Step(packer.Unpack(&rest), &w)
+			rest = packer.Pack(&next)
+		}
+		return rest
+	}
+	failing := relayed("web", 100, 90)
+	was := codec.Append(nil, failing)
+	if relayed("batch", 50, 0); failing.Live == nil || len(failing.Live.Relays) != 1 || !bytes.Equal(was, codec.Append(nil, failing)) {
+		t.Errorf("the state has changed, or keeps no relay: %+v", failing.Live)
+	}
+}
+
 // A scene is one service, told window by window.
 type scene struct {
 	state outage.State

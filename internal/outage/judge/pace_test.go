@@ -132,3 +132,22 @@ func TestANewLeaderOfSlowWindowsPagesBeforeItHasReadThemAll(t *testing.T) {
 		})
 	}
 }
+
+func TestALongPassGoesOnAfterAFailedRead(t *testing.T) {
+	r := newLargeRig(t, 600*time.Millisecond)
+	r.Run(3 * time.Minute)
+	own := r.nodes[0].stage.runner
+	if !r.RunUntil(time.Minute, func() bool { return own.passes[recent] != nil && own.passes[recent].took >= slowPass }) {
+		t.Fatal("no recent pass took long")
+	}
+	began := own.passes[recent]
+	r.unreadable = r.window() - 1
+	if !r.RunUntil(time.Minute, func() bool { return own.retryAfter[recent] > 0 }) || own.passes[recent] != began {
+		t.Fatalf("the pass has been dropped, or no read has failed: %q", own.trouble)
+	}
+	if r.Run(10 * time.Second); own.passes[recent] == began {
+		t.Error("it keeps a pass whose reads all fail")
+	}
+	r.unreadable = 0
+	r.wantLiveOutage(3 * time.Second)
+}
