@@ -52,7 +52,7 @@ All together, and with the cheaper cells that came with [the bounds](bounds-of-t
 
 | Showed | Cause | Change |
 |---|---|---|
-| 220 stale answers in a new cluster's first seconds | Its first watermarks jump from 1970, and the judge rested while its view had none | A view that trails by 50 s gets a pass at once, and a question waits for the first. Six answers of a later run were stale, all as its load ended |
+| 220 stale answers in a new cluster's first seconds | Its first watermarks jump from 1970, and the judge rested while its view had none | A view that trails by 50 s gets a pass at once, and a question waits for the first. A later run had six in all |
 | Stale answers after the control leader was killed | That node led the judge too. The next read each window, gave up after a second, and read them again | One pass, with no rest. At 1 million flows a second it had a view 1.5 s after the kill, and no answer was stale for it |
 | Followers began and dropped the same windows | The main job straddled 500,000 rows. A node that restarted judged until it heard of the size | The limit is 200,000, and it first asks for a view |
 | At the fleet load a new leader showed nothing for 50 s | Its first view had 32 windows | After 3 s it makes one of the last 6, which says what it lacks, and then lengthens that |
@@ -60,7 +60,7 @@ All together, and with the cheaper cells that came with [the bounds](bounds-of-t
 | A pass began again after one failed read | | A recent pass that has taken a second is kept through six failures |
 | [Judges that went round](bugs/brinks-4.md) when short of memory | Each dropped everything every 10 s | A leader gives way once in 5 minutes, unless it is over its limit. A follower stays away while it has little |
 
-The first two rows are from real programs, one run each. The rest were shown only on a simulated clock, in `pace_test.go`.
+The first two rows are from real programs, one run each. The kill was not played on the old code at that rate, so its cause is by reading and by a test. The rest were shown only on a simulated clock, in `pace_test.go`.
 
 **Costs.** Between 200,000 and 500,000 rows a new leader now starts cold, which takes a few seconds, and an open window is read again at nine times its age in place of three. In a first view of 6 windows, an outage that ended
 since the checkpoint may seem to go on until the longer view comes.
@@ -76,5 +76,5 @@ since the checkpoint may seem to go on until the longer view comes.
 
 ## What stands in the way
 
-At 1 million flows a second, with 420,000 rows and all but the last three changes, the judge took 20 CPU-seconds in 90 s on the busy machine. That is 2.2 s a window, or seven times the floor.
+At 1 million flows a second, with 420,000 rows and without three of the smaller changes, the judge took 20 CPU-seconds in 90 s on the busy machine. That is 2.2 s a window, or seven times the floor.
 No line has over 5% of it. Half is the head's reads, at some 200 ns a row in five passes that each miss the cache. In a final step, unpacking and packing are still 44%, and at the fleet load most of that is the callers behind relays, which each cell names again.
