@@ -85,8 +85,25 @@ A service that failed in part before its callers backed off is due its page only
 Earlier runs found a scraper that ended an outage, a recovered victim that did, and a second fault that the first one's windows diluted. All are in the rules above.
 Two of 1,401 other stories had no page at all, since every caller stopped within five tries. The 540 stories of `internal/outage` give what they gave before, with no needless page.
 
+The rules of 4 and 5, and those for [backing off](bugs/backed-off.md) and [silent probes](bugs/gongs-6.md), were measured on the new seeds from 90,000. The stories after them also have a blocked caller's second machine and an unrelated dead probe.
+
+| Stories in which | Before | After |
+|---|---|---|
+| A dead service had no page after 40 s, nor had a cause | 1 of 1,431 | 1 of 1,422 |
+| A page went while no victim was better off | 1 of 1,965 | 1 of 1,967 |
+| A page stayed a minute after its repair had settled | 0 of 2,000 | 0 |
+| A service with no fault of its own paged | 126 of 2,000 | 119 |
+
+So these stories show only that the rules cost nothing there. They lack middleboxes, regions and ports that are expected, where most of those bugs were, and the same two seeds fail before and after.
+
 ## What is left
 
 A caller that stops for good after a few failures opens no outage (backed-off). A job that ends with some strays has the same calls. Victims that failed together are taken to recover together, even if the probe of one is missing.
 
 While flows are parked, a stopped relay is found [only outside the silent scope](bugs/borders-8.md).
+
+Not built, since each would lose a page:
+
+- Ending an outage when a probe is retired (klaxons-16). Nothing records which probe reported which calls, so retiring any that went at that time would end the outage of a caller that has given up.
+- Ending an outage of errors soon after its route is rolled back (rota-8). Attributed errors don't keep their upstream, so the calls are those of a new backend that is dead from its first call, whose proxy has given up.
+- Dropping the hold of an end that has not settled (klaxons-8). Its good calls may be those of the address's next tenant.

@@ -11,6 +11,8 @@
 **Undone,** since a tester then lost the page in four ways, and a needless page is better. 30% of a caller moved while the rest had an open breaker (chimes-3). A failover was rolled back (chimes-4).
 Good calls to another port counted (chimes-5), and so did the health checks of a gateway that relayed nothing (chimes-6).
 
+**Half fixed.** The old outage [no longer explains](../lost-pages.md#4-a-cause-needs-calls-that-link-it) its victim's own.
+
 **To try next.** Ease a path only while it has not failed since the new way's first good call, give its weight back if it fails again, and want the failing port.
 
 **Test.** The bug is open, with a script in `test/known`. Those of chimes-3 to chimes-6 are in its `fixed.txt`.

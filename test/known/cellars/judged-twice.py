@@ -14,7 +14,7 @@ def main():
     s.dead = lambda t: hour + 600 <= t < hour + 900
     s.play()
     outages = lambda: [
-        (o["since"][11:19], o.get("until", "")[11:19], o["failed"], o["id"]) for o in c.ask(0, "/v1/outages", from_=s.start, to=s.end)["outages"]
+        (o["since"][11:19], o.get("until", "")[11:19], o["failed"], o["id"]) for o in c.ask(0, "/v1/outages", fresh=False, from_=s.start, to=s.end)["outages"]
     ]
     before = wait("the outage", outages)
     time.sleep(10)

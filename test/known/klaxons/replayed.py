@@ -84,6 +84,18 @@ def root_by_id(c):
         return f"one outage has other {differ} by its id than in the list"
 
 
+def shifted_by_id(c):
+    """db fails 10% of its calls, which takes api down. An hour later it fails all. Control: it stays at 10%."""
+    f = Fleet(ZERO - 70 * MINUTE)
+    f.calls("api", "db", 5, lambda t: 0 if t < ZERO - HOUR else 0.1 if CONTROL or t < ZERO else 1)
+    f.calls("web", "api", 5, during((ZERO - HOUR + 10, EVER)))
+    c.replay(f, END)
+    [listed] = c.outages(END - 5 * MINUTE, END, service="api")
+    [by_id] = c.ask("outages", id=listed["id"])["outages"]
+    if differ := [k for k in ("root", "pages", "caused_by") if listed.get(k) != by_id.get(k)]:
+        return f"one outage has other {differ} by its id than in the list"
+
+
 def late_all_clear(c):
     """A probe that was not announced sends 3,000 failed calls after their windows have closed. Control: it sends them in time."""
     f = Fleet(ZERO - 10 * MINUTE)
@@ -160,5 +172,16 @@ def gateway_hidden(c):
         return f"the gateway has refused every call for 10 minutes, and only {sorted(now)} pages, as it did before"
 
 
-stories = (gateway_hidden, scraper_resolves, machines_dilute, cause_worsens, root_by_id, late_all_clear, old_probe_excuses, expected_port, id_by_range)
+stories = (
+    gateway_hidden,
+    scraper_resolves,
+    machines_dilute,
+    cause_worsens,
+    root_by_id,
+    shifted_by_id,
+    late_all_clear,
+    old_probe_excuses,
+    expected_port,
+    id_by_range,
+)
 main(lambda: {f.__name__.replace("_", "-"): f for f in stories}[sys.argv[1]](Cluster()))
