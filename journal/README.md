@@ -170,6 +170,7 @@ containers, with leases up to 90 s late.
 | | [Every rule about fixed time goes by the source's own](own-fixed-time.md) |
 | | [Readers share work](shared-answers.md) |
 | | [What is kept for questions](kept-view.md) |
+| | [What holds a node's memory](a-nodes-memory.md) |
 | | [A question costs what it asks about, and a crowd starves nobody](what-a-question-costs.md) |
 | | [Tests in five minutes on two cores](short-tests.md) |
 | | [Sign-in that outlasts an incident](sign-in.md) |

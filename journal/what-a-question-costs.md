@@ -47,7 +47,7 @@ A question laid out every record in its range ([brinks-8](bugs/brinks-8.md), [br
 Those last can change another service's rows: a proxy's refusals are shared among its backends, and a stop is hidden by a later one on its way. Picking among them would need each of those rules a second time, so all are kept, at a linear cost.
 An index of each view would spare the scan of the victims, which is a few milliseconds for 300,000.
 
-The verdicts of all the tests in `internal/query` were compared with and without the picking, some 2,000 of them. They differed only in one test, whose rows pass through a service that has no role, as no shard's do.
+The verdicts that the tests in `internal/query` draw were compared with and without the picking. All 1,273 were the same, but for those of one more test, whose rows pass through a service that has no role, as no shard's do.
 
 ## What stands in the way
 

@@ -22,3 +22,5 @@ The backlog took the peak from 1,545 to 1,737 MiB. Other work shared the disk, b
 **Cause.** The early rise fits the filling of open windows, which takes the first cycle. From the tenth minute on, the rise is 2 MiB a minute. Half an hour can't show whether that ends.
 
 **Left.** A run of hours on a quiet machine. There is no fix, so no cost, and no test in CI, which lacks the disk.
+
+**Traced, with failures.** [Heap profiles of two more half hours](../a-nodes-memory.md) name every holder. History's footers grew by 5 MiB a minute, and no longer do. What still rises, ever more slowly, is the judge's state.

@@ -41,3 +41,5 @@ Neither kept the limit, and no run answered over 9% of the blast radii. Neither 
 What is left to try is to admit questions by the CPU time that they take on all nodes.
 
 **Test.** `TestACrowdShutsOutNeitherItselfNorEverybodyElse` in `internal/serve/httpapi`. The script in `test/known` wants half of all blast radii, and is expected to fail.
+
+**Run again,** on cores that other work shared. At f2bf64fc a new edge took 9 s. With [the later bounds on reads](../what-a-question-costs.md), which are mostly for larger clusters, it took 3.3, 7.7 and 3.8 s, and 98%, 49% and 67% of blast radii were answered. So it stays open.

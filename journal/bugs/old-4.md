@@ -26,3 +26,6 @@ So a milder form shows once memory is tight. No run came near 70 s. Every run's 
 **Cost.** With the cap of 1,000 MiB, most whole reads are refused during the redeploy, as was 1 of 17 blast radii. One of the bench's 6,500 questions about one service failed, and its reason was not kept.
 
 **Test.** `TestAnAnswerThatDoesNotFitInMemoryIsRefused` in `internal/query`, which fails without the fix.
+
+**Tried again** with `leasemap bench --rate 5000000 --scenario gateway --whole-readers 1 --close-delay 2s --duration 150s`, on nodes with `GOMAXPROCS=4` and `GOMEMLIMIT=3276MiB`, once each. The worst new edge and correction took 2.0 and 7.8 s at f2bf64fc, and 1.1 and 3.8 s at c382d3c8.
+Neither run showed the bug, so they prove no fix.
