@@ -2,7 +2,7 @@
 
 **Found by** testers, as brinks-1 and klaxons-20.
 
-**Showed.** 9,000 services dialled five dead ones for 22 minutes. Nodes took 3.1 GiB and gave up judging 24 times, and another outage never paged. They now take 0.8 GiB, and it pages in 25 s.
+**Showed.** 9,000 services dialled five dead ones for 22 minutes. Nodes took 3.1 GiB and gave up judging 24 times, and another outage never paged. They now take 1 GiB at most, it pages in 18 s, and all 90 scrapes are fresh.
 
 **Cause.** Each victim kept 120 cells, which each window copied, in each of up to 64 states.
 
