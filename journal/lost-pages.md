@@ -51,7 +51,7 @@ the cells of an outage's stretch now use their count, which 0.6.0 leaves at zero
 - **At that time.** A victim has its last bad call. If that came over a minute before its own outage, it explains no page. This holds only while that outage fails, since a later try would otherwise change a final outage's cause.
 - **Such failures.** A gateway takes calls in whether or not it has a backend. A proxy may refuse the calls for a backend that is gone, but not those for others that are ready.
 
-A cause explains what began with any of its rises: its start, the time at which it got worse, and the start of the first outage that it took over from.
+A cause explains what began with its latest rise, or with its first to the share that pages.
 The other way round was not built: if any rise of the victim's would do, a service that died by itself would stay explained by the mild outage that it had before.
 
 **Cost.** A caller that gave up, and fails minutes later as its cache runs out, pages too. So does a gateway whose own readiness depends on a backend.
@@ -64,7 +64,7 @@ The other way round was not built: if any rise of the victim's would do, a servi
 - Errors count until their own outage has ended, and no longer.
 - With no line and no call into the middlebox, the log has kept up, as long as some attempt gets through and no source has gone.
 
-**Cost.** An unlogged caller with under about 3% of a shared port's calls is still spared. If clients are pooled and their log stops with no notice, a copy that is down goes on warning.
+**Cost.** An unlogged caller with under about 3% of a shared port's calls is still spared, and such checks page for a quiet service (sprints-11). If clients are pooled and their log stops with no notice, a copy that is down goes on warning.
 
 ## Measured
 

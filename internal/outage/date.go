@@ -176,6 +176,9 @@ func (j *judging) split(o *open) bool {
 	if !ok || o.Worse > cells[0].At && floor > 0 {
 		return false
 	}
+	if floor == 0 || floor >= criticalShare {
+		o.Began = cmp.Or(o.Began, o.latestRise())
+	}
 	stood := floor == 0 || cells[first].At-o.Since >= standsAfter && floor < breakEven*max(sum(cells[:first/2]).share(), o.Usual)
 	if !stood || slices.ContainsFunc(o.Victims, func(v Victim) bool { return v.Until > cells[first].At }) {
 		o.Worse = cells[first].At
@@ -188,7 +191,7 @@ func (j *judging) split(o *open) bool {
 	j.end(o, Shifted, cells[first])
 	if o = j.openSince(cells[first].At, cells[first:]); o == nil || o.Ending != Ongoing || floor == 0 {
 		o = j.begin(old.Kind, cells[first:], old.Usual)
-		o.Fresh, o.Sure, o.Wide, o.Floor, o.Split, o.Began = old.Fresh, old.Sure, old.Wide, floor, true, cmp.Or(old.Began, old.Since)
+		o.Fresh, o.Sure, o.Wide, o.Floor, o.Split, o.Began = old.Fresh, old.Sure, old.Wide, floor, true, old.Began
 	}
 	for i, p := range members {
 		p.Cells, p.Cleared = later[i], cells[first].At-1

@@ -71,7 +71,7 @@ func (j *judging) follow(o *open) {
 	}
 	var cells []cell
 	members, shown := j.members(o.ID), o.lastShown()
-	hidden := j.w.lacksReporterOf(o.Last) || j.isRejectedForDarkPorts(members)
+	hidden := j.w.hidesVictimsOf(o.Last) || j.isRejectedForDarkPorts(members)
 	if slices.ContainsFunc(members, func(p *path) bool { return p.Last == j.w.At && !p.isBystander(o, shown) && (!hidden || p.hasFailed(o)) }) {
 		cells, _ = summed(members, j.w.At)
 	}

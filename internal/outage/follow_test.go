@@ -116,6 +116,9 @@ func TestOnlyCallersThatHaveFailedEndAnOutageWhoseProbeIsMissing(t *testing.T) {
 	} {
 		s := new(scene).flows(60, row("scraper", 1, 0), row("web", 20, 0)).flows(2, row("web", 20, 20))
 		watch := silentFrom(s.now + 1)
+		if name == "a new one" {
+			watch.Silent, watch.Blinded = nil, watch.Silent
+		}
 		for n := range 500 {
 			if s.repeat(1, outage.Window{Flows: signal(calls(n)...), Watch: watch}); !s.pagesAfter() {
 				t.Errorf("%s: no page after %d windows, and %+v has ended", name, n, s.ended)

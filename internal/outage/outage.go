@@ -76,7 +76,7 @@ type Outage struct {
 	Dark bool
 	// Worse is the window in which it last became far worse, or 0.
 	Worse hop.Window
-	// Began is the start of the first of the outages that have shifted into this one, or 0.
+	// Began is its first rise to the share that pages, if its level has shifted since, or that of an outage that has shifted into it. Otherwise it is 0.
 	Began hop.Window `cbor:",omitempty"`
 	// Fresh means that no window has ended since the first that showed it, or that late leases may well withdraw it, and Recovering that
 	// it goes on only because its good calls have yet to last long enough.

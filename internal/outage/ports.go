@@ -94,6 +94,9 @@ func (j *judging) notePorts(o *open, members []*path) {
 		cells := from(p.Cells, o.Stretch[0].At)
 		ports, rejected := failingPorts(cells, p.usual(), strong), portTally{rejected: true}.plus(cells).failing(p.usual(), strong)
 		if len(ports)+len(rejected) > 0 {
+			if !slices.ContainsFunc(cells, func(c cell) bool { return c.Bad < c.Calls+c.Elsewhere }) { // It keeps its weight, so a port that it has given up on is no better.
+				ports, rejected = j.withDark(ports, p.RecentPorts), j.withDark(rejected, p.RejectedPorts)
+			}
 			p.RecentPorts, p.RejectedPorts = head(ports, maxPorts), head(rejected, maxPorts)
 			p.Ports = inserted(p.Ports, p.RecentPorts...)
 		}
@@ -105,6 +108,16 @@ func (j *judging) notePorts(o *open, members []*path) {
 		}
 	}
 	o.Dark = j.isDark(o)
+}
+
+// withDark returns some ports, and those of some earlier ones that have not answered in this window.
+func (j *judging) withDark(ports, earlier []uint16) []uint16 {
+	for _, port := range earlier {
+		if len(ports) < maxPorts && !slices.Contains(j.w.OpenPorts, port) {
+			ports = inserted(ports, port)
+		}
+	}
+	return ports
 }
 
 // isDark reports whether no call of this window got through to the ports at which an outage fails. Good calls then say nothing of it.

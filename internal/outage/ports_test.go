@@ -181,3 +181,12 @@ func TestAVictimHasThePortsOfItsRejectedCallsOnlyWhileThoseAreBeyondChance(t *te
 		}
 	}
 }
+
+func TestAVictimThatGivesUpKeepsThePortAtWhichItFailed(t *testing.T) {
+	own, retired := row("web", 100, 100), row("web", 2, 2)
+	own.Port, retired.Port = 8080, 9090
+	s := new(scene).repeat(30, outage.Window{OpenPorts: []uint16{8080, 9090}, Flows: signal(row("web", 102, 0))}).flows(12, own, retired).flows(200, retired)
+	if got := s.ranked("db")[0].Victims[0].Ports; !slices.Equal(got, []uint16{8080, 9090}) {
+		t.Errorf("it has the ports %v", got)
+	}
+}

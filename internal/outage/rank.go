@@ -208,13 +208,21 @@ func (v *Victim) failsDuring(own *Ranked) bool {
 	return lastsFor(v.Until, own) && !stoppedEarlier
 }
 
-// refusersOfReadyBackends returns, for each middlebox, the services with ready workloads whose calls it is refusing.
+// refusersOfReadyBackends returns, for each middlebox, the services whose calls it is refusing, though they have ready workloads and its relays to them don't fail.
 func refusersOfReadyBackends(outages []Ranked) map[string][]string {
-	refusing := map[string][]string{}
+	refusing, failsBehind := map[string][]string{}, map[[2]string]bool{}
+	for i := range outages {
+		o := &outages[i]
+		for n := 0; o.Kind == FailedFlows && o.Until == 0 && o.Critical && n < len(o.Victims); n++ {
+			if v := &o.Victims[n]; v.Relay && v.Until == 0 {
+				failsBehind[[2]string{v.Caller, o.Service}] = true
+			}
+		}
+	}
 	for i := range outages {
 		o := &outages[i]
 		for n := 0; o.Kind == Refused && o.Until == 0 && !o.Unready && n < len(o.Victims); n++ {
-			if box, _, _ := strings.Cut(o.Victims[n].Via, "\n"); !slices.Contains(refusing[box], o.Service) {
+			if box, _, _ := strings.Cut(o.Victims[n].Via, "\n"); !failsBehind[[2]string{box, o.Service}] && !slices.Contains(refusing[box], o.Service) {
 				refusing[box] = append(refusing[box], o.Service)
 			}
 		}
@@ -251,9 +259,9 @@ func (r *Ranked) wasGraveFor(effect *Ranked) bool {
 	return r.share() >= criticalShare || r.LastGrave >= effect.Since
 }
 
-// follows reports whether an outage's latest rise came with any of a cause's, so that a cause whose level shifts goes on explaining it.
+// follows reports whether an outage's latest rise came with a cause's latest or its first grave one, so that a cause whose level shifts goes on explaining it.
 func (r *Ranked) follows(cause *Ranked) bool {
-	return slices.ContainsFunc([]hop.Window{cause.Began, cause.Since, cause.Worse}, func(rise hop.Window) bool {
+	return slices.ContainsFunc([]hop.Window{cause.Began, cause.latestRise()}, func(rise hop.Window) bool {
 		lag := r.latestRise() - rise
 		return rise != 0 && lag >= -explainsBefore && lag <= explainsAfter
 	})

@@ -77,3 +77,23 @@ func TestACauseThatGetsMilderGoesOnExplainingAnOutageThatHasEnded(t *testing.T) 
 		t.Errorf("it has %+v", all)
 	}
 }
+
+func TestACauseThatWasMildAsAnOutageBeganTakesNoPageFromItLater(t *testing.T) {
+	for _, mildFor := range []int{40, 130} {
+		cache := new(scene).flows(30, row("api", 1000, 0)).flows(mildFor, row("api", 1000, 40)).flows(20, row("api", 1000, 1000))
+		wantPages(t, "it dies", append(cache.ranked("cache"), diesAt("web", 42, int(cache.now)).ranked("api")...), "cache", "api")
+	}
+}
+
+func TestTwoDeadBackendsExplainAProxysRefusalsOfTheirCalls(t *testing.T) {
+	served, refused := row("web", 100, 0), row("web", 100, 100)
+	served.Via, refused.Via, refused.RejectedAt = "box", "box", "box"
+	all := down("web").ranked("box")
+	all[0].Role = hop.Proxy
+	for _, service := range []string{"cart", "search"} {
+		backend := down("box").ranked(service)
+		backend[0].Victims[0].Relay = true
+		all = slices.Concat(all, backend, new(scene).repeat(10, outage.Window{Refusals: signal(served)}).repeat(10, outage.Window{Refusals: signal(refused)}).ranked(service))
+	}
+	wantPages(t, "two backends", all, "cart", "search")
+}

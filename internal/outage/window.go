@@ -111,6 +111,8 @@ type Watch struct {
 	Behind []hop.Window
 	// Silent has those of the sources that send nothing at all, as sound ones may for a moment. One that loses some flows is only Missing.
 	Silent []hop.Window
+	// Blinded has those of the probes that say that they can't see, and of a restore.
+	Blinded []hop.Window
 	// Stopped is the latest window in which some probe may have stopped, or 0.
 	Stopped hop.Window
 	// Blind means that all probes were, and Ended that the last source is on record as ended or retired.
@@ -137,6 +139,11 @@ func (w Watch) missesSince(last hop.Window) bool { return w.hides(last) || w.Sto
 func (w Watch) hides(last hop.Window) bool {
 	isNear := func(from hop.Window) bool { return last-missingBefore <= from && from <= last+missingAfter }
 	return w.Blind || slices.ContainsFunc(w.Missing, isNear) || slices.ContainsFunc(w.Behind, isNear)
+}
+
+// hidesVictimsOf reports whether all calls of those who last failed in a window may be out of sight.
+func (w Watch) hidesVictimsOf(last hop.Window) bool {
+	return w.lacksReporterOf(last) || Watch{Missing: w.Blinded}.hides(last)
 }
 
 // lacksReporterOf reports whether a silent source may have reported the calls that were last seen in a window.

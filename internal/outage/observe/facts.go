@@ -134,11 +134,13 @@ func (f *facts) namesakesOf(s hop.ServiceID) []hop.ServiceID {
 func (f *facts) watch(at hop.Window, hasRows bool, finality outage.Finality) (w outage.Watch) {
 	touches := func(from, to hop.Time) bool { return from < at.End() && to > at.Start() }
 	for _, n := range f.notices {
-		if touches(n.From, n.To) {
-			w.Missing = append(w.Missing, n.Onset())
+		if !touches(n.From, n.To) {
+			continue
 		}
-		if touches(n.From, n.To) && n.Code == control.SourcesSilent {
+		if w.Missing = append(w.Missing, n.Onset()); n.Code == control.SourcesSilent {
 			w.Silent = append(w.Silent, n.Onset())
+		} else if n.Code == control.ProbeBlind || n.Code == control.Restored {
+			w.Blinded = append(w.Blinded, n.Onset())
 		}
 	}
 	if fleet := &f.view.Fleet; finality != outage.Final && fleet.HoldAll < at.End() && f.isBehind() { // No notice says so until the window closes.
