@@ -57,7 +57,9 @@ func Rank(outages []Ranked, expected func(service string, v Victim) bool) {
 	for i := range outages {
 		var services []string
 		for _, cause := range causes[i] {
-			services = append(services, outages[cause].Service)
+			if s := outages[cause].Service; s != outages[i].Service { // Its own in another region is in the same incident.
+				services = append(services, s)
+			}
 		}
 		outages[i].MayBeRoot = !roots[i] && slices.ContainsFunc(causes[i], func(cause int) bool { return slices.Contains(outages[cause].OrRoot, outages[i].Service) })
 		slices.Sort(services)
@@ -251,7 +253,8 @@ func linkOwnFaults(outages []Ranked, ownFaults map[int][]int, link func(cause, e
 // mayExplain reports whether an outage is grave enough, and has the times, to be the cause of another.
 func (r *Ranked) mayExplain(effect *Ranked) bool {
 	wasCritical := (effect.Until != 0 || effect.Recovering) && r.Kind != ClosedPort && r.Excuse == NoExcuse && r.wasGraveFor(effect)
-	return (r.Critical || wasCritical) && lastsFor(r.Until, effect) && !effect.Many && r.Service != effect.Service && effect.follows(r)
+	isOther := r.Service != effect.Service || r.Region != effect.Region
+	return (r.Critical || wasCritical) && lastsFor(r.Until, effect) && !effect.Many && isOther && effect.follows(r)
 }
 
 // wasGraveFor reports whether an outage has had the share that pages since another began, however mild it has become.

@@ -97,3 +97,10 @@ func TestTwoDeadBackendsExplainAProxysRefusalsOfTheirCalls(t *testing.T) {
 	}
 	wantPages(t, "two backends", all, "cart", "search")
 }
+
+func TestAServiceThatForwardsToAnotherRegionIsExplainedThroughThat(t *testing.T) {
+	west, east, db := down("web").ranked("api"), down("api").ranked("api"), down("api").ranked("db")
+	west[0].Region, east[0].Victims[0].Region, east[0].Region, db[0].Victims[0].Region, db[0].Region = "west", "west", "east", "east", "east"
+	wantPages(t, "its database dies", slices.Concat(west, east, db), "db")
+	wantPages(t, "it dies there", slices.Concat(west, east), "api")
+}
