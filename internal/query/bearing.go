@@ -1,6 +1,8 @@
 package query
 
 import (
+	"iter"
+	"maps"
 	"reflect"
 	"slices"
 	"strings"
@@ -60,6 +62,55 @@ func (p *plan) recordedNames(id hop.ServiceID, group collapse.Group) map[string]
 		names[name] = true
 	}
 	return names
+}
+
+func anyCaller(string) bool { return true }
+
+// callersThatMayBear returns the test of the callers whose victims a drawing needs. A gateway's outage bears on every question, and has thousands of victims.
+// It passes all of a caller's or none, since one's row depends on the others. Any other caller has no row and causes no warning.
+func (d *drawing) callersThatMayBear(incidents []*incident, stopped []*stops) func(caller string) bool {
+	q := &d.question
+	if q.AllCallers() && q.AllCallees() {
+		return anyCaller
+	}
+	callers, hasAsked := map[string]bool{}, d.hasAskedCallee()
+	for _, pairs := range []iter.Seq[shard.Pair]{maps.Keys(d.through[0]), maps.Keys(d.through[1]), maps.Keys(d.wentThrough), maps.Keys(d.rejectedAt)} {
+		for pair := range pairs {
+			callers[d.names.Name(pair.Caller())] = true
+		}
+	}
+	for _, in := range incidents {
+		if at := slices.IndexFunc(stopped, func(s *stops) bool { return d.names.Name(s.at) == in.service() }); at >= 0 {
+			if in.has(func(o *outage.Ranked) bool { return o.Kind == outage.Errors || o.Role == hop.Proxy }) {
+				return anyCaller
+			}
+			for _, id := range stopped[at].callers.ids {
+				callers[d.names.Name(id)] = true
+			}
+		}
+		for _, o := range in.records {
+			asked := d.asksCallee(&o.Record, o.Service)
+			for i := range o.Victims {
+				if v := &o.Victims[i]; v.Relay || (asked || hasAsked(v.Via) || hasAsked(v.RejectedAt)) && d.asksCaller(v) {
+					callers[v.Caller] = true
+				}
+			}
+		}
+	}
+	return func(caller string) bool { return callers[caller] }
+}
+
+// hasAskedCallee returns the test of whether any of some lines names an asked callee, in any region. It looks each text up once.
+func (p *plan) hasAskedCallee() func(lines string) bool {
+	known, anywhere := map[string]bool{"": false}, new(outage.Record)
+	return func(lines string) bool {
+		asked, found := known[lines]
+		if !found {
+			asked = slices.ContainsFunc(strings.Split(lines, "\n"), func(name string) bool { return p.asksCallee(anywhere, name) })
+			known[lines] = asked
+		}
+		return asked
+	}
 }
 
 // hasSameRecords reports whether a reading of the whole graph drew on the records that r's range has now.

@@ -71,3 +71,21 @@ func TestAnOutageBehindManyProxiesCostsInProportionToThem(t *testing.T) {
 		}
 	}
 }
+
+func TestAQuestionLaysOutNoVictimOfAGatewayThatCallsOnlyOthers(t *testing.T) {
+	cost := func(callers int, f Filter) uint64 {
+		n := newBystanders(5001)
+		victims := make([]outage.Victim, callers)
+		for i := range victims {
+			victims[i] = outage.Victim{Path: outage.Path{Caller: fmt.Sprint("s", i), Via: "s5000"}, RejectedAt: "s5000"}
+		}
+		n.Records = []outage.Record{failedRecord("checkout", outage.Victim{Path: outage.Path{Caller: "web"}}), failedRecord("db", victims...)}
+		n.Records[1].Kind = outage.Refused
+		return allocated(func() { want(t, edgesOf(t, n, f).TotalOngoing, "1") })
+	}
+	for _, f := range []Filter{{Callee: "checkout"}, {Caller: "web"}} {
+		if few, many := cost(1, f), cost(5000, f); many > few+2<<20 {
+			t.Errorf("%+v took %d bytes beside one victim, and %d beside 5,000", f, few, many)
+		}
+	}
+}

@@ -228,11 +228,20 @@ func (v *victim) judged() (c outage.Count, byRequests bool) {
 }
 
 // victimsOf joins the victims of some records by path and overlapping time.
-func victimsOf(records []*outage.Ranked, now hop.Time) (joined []victim) {
+func victimsOf(records []*outage.Ranked, now hop.Time) []victim {
+	return victimsAmong(records, now, anyCaller)
+}
+
+// victimsAmong is victimsOf for some callers.
+func victimsAmong(records []*outage.Ranked, now hop.Time, among func(caller string) bool) []victim {
 	var all []victim
 	ownEnds := map[outage.Path]hop.Window{}
 	for _, o := range records {
-		for _, v := range o.Victims {
+		for i := range o.Victims {
+			if !among(o.Victims[i].Caller) {
+				continue
+			}
+			v := o.Victims[i]
 			if o.Role == hop.Plain || v.Behind { // Only a middlebox's ports lead to different services.
 				v.RelayPort = 0
 			}
@@ -252,6 +261,11 @@ func victimsOf(records []*outage.Ranked, now hop.Time) (joined []victim) {
 	slices.SortStableFunc(all, func(a, b victim) int {
 		return cmp.Or(a.Compare(b.Path), collapse.CompareFlags(a.apart, b.apart), cmp.Compare(a.Since, b.Since))
 	})
+	return joinVictims(all)
+}
+
+// joinVictims makes one of those of a path that overlap, given all in order.
+func joinVictims(all []victim) (joined []victim) {
 	for _, v := range all {
 		if n := len(joined) - 1; n < 0 || joined[n].Path != v.Path || joined[n].apart != v.apart || !overlaps(v.Since, v.Until, joined[n].Since, joined[n].Until) {
 			joined = append(joined, v)
