@@ -406,3 +406,47 @@ After that reading, `TestANodeAmongAnotherReleaseSaysSoAndCanGoBack` came to nam
 A tester who wrote none of them accepted these three. The first no longer pins the reason of the error. The same tester found the named version in `release_test.go`
 and the version in the first tick of `fence_test.go` as strict, and the fault check's weighing of a path once stricter.
 The assertion that no outage gets milder had been eased by more than [a fix](bugs/gongs-3.md) needed, and is as it was again.
+
+## From f2bf64fc to d9261295
+
+Someone who wrote none of them read every removed or altered line. Nothing changed in `test/faults`, `test/simulation`, `test/finality`, `test/allclear`, `test/upgrade`, `test/e2e` or `.ci/run`.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestARedeployThatHasEndedDoesNotPage…` | Turned round: the same calls must page | **Weaker, with [reason](bugs/overdue-stopped.md).** The needless page is overdue-redeploy |
+| `TestAnImportedOutageNeverPages` | It pages beside a live source | **Weaker, with [reason](bugs/klaxons-9.md).** That half of klaxons-9 is listed |
+| `TestARestoreLeavesItUnknown…` | Turned round for a gateway that went silent long before | **Weaker, with [reason](bugs/stewards-2.md).** It brought back rolls-4, which is now listed |
+| The generated stories of pages | In 5 of 120 a blocked caller has a second machine, and 41 have an unrelated dead probe | Harder, but for those 5, where that service is no longer dead and its page is not timed |
+| `TestPackingKeepsEveryFieldOfAState` | Half of its 1,000 seeds got an outage | **Weaker, and mended:** 1,000 without and 500 with |
+| `TestALoneSYNDoesNotFail…` | Its node got a name | **Weaker, and mended:** the old case is back |
+| `TestOnlyCallersThatHaveFailedEnd…` | One of four cases got a blind probe for its silent one | **Weaker, and mended:** all have both |
+| `TestNoRunsProgressCloses…`, `TestAProbeThatIsFarBehind…` | A notice of any source passed, and so did a source that was wrongly missing | **Weaker, and mended** |
+| `failing_test.yaml` | One case counted only one alert's series | **Weaker, and mended:** it leaves out only `LeasemapFailingBlind`, whose new time and severity follow [wilds-8](bugs/wilds-8.md) |
+| The script of backed-off | Its caller is blocked halfway through a window, and not at its start | **Weaker, and mended:** both are in `fixed.txt` |
+| `TestASecondSenderUnderOneName…`, `TestRegionsRecordsAreJoined…`, `TestNothingBehindATenant…`, and `recompute`'s lone addresses | Follow [tally-12](bugs/tally-12.md), [borders-15](bugs/borders-15.md) and [couriers-9](bugs/couriers-9.md) | The first two had asserted the bug. All are as exact |
+| The ledger's versions, `flowlog`'s `describe`, the shard's nil list, the judge's scene and the withdrawn outage's title | Follow formats and words | As strict. Only a withdrawn outage has that title |
+
+Each of the 71 ids that left the known issues has a file here, which leads to a test that exists. Of the scripts that left the list:
+
+- `root-by-id`, of klaxons-14, had no test in its place. It is in `fixed.txt`.
+- 23 files stayed, though no list ran them. Their bugs have tests, so they are deleted.
+- The tests for the large scripts of brinks, klaxons-13, klaxons-20 and many-victims count bytes and reads in one package. **Weaker:** no test gives a whole node such a load.
+- What is left of wakes-5 and vistas-4 has no script. One script of [cellars-11](bugs/cellars-11.md) went as wrong, and that of [cellars-4](bugs/cellars-4.md) passed only once it took stale answers.
+
+### New tests that could fail by chance
+
+| Test | Chance | Now |
+|---|---|---|
+| klaxons-12, -15 and -19 in `fixed.txt` | One scrape within 5 s decided, in -15 after a sleep of 3 s. A stale or empty one passed -15 | They take only a fresh and whole scrape, and wait for it. -15 must have its pages first, and fails with a wrong port. **Weaker on speed:** the declaration has a minute |
+| The standby's tests | Each look had 5 s at a real API server | Their client has no deadline. None tested that |
+
+Under the race detector, the shares of `TestScansForOtherNodes…` were the same in 150 runs, and the throttle's counts moved by at most 2 in 5,700. The three tests of allocation use at most two thirds of their bounds, and no test runs beside them.
+
+## The rest of 409b11b0, and the features that were set aside
+
+| Commit | Test | Verdict |
+|---|---|---|
+| 409b11b0 | `test/faults` | All that has no verdict above is a rename. No limit, odds, seed or workload changed |
+| 409b11b0 | `test/allclear` | `wantRadius` always wants one unlikely service, as each caller did. `views_test.go` also wanted the new counts to be 0. As strict |
+| 2475e3f5 | The tests of the agent for traces, and of spans | They went with that code. The shop of access logs keeps the crash, the 500s, the hang, the sidecar and the dead spare. **Weaker** in that no real program now has a bad canary, or a store that fails behind a service. The canary of `test/e2e` has lines for its spans, and the same checks. The bad status in `wire` is nearer its bound |
+| 346b6e4b | Alertmanager's routes, the outages dashboard and the chart's overrides | They went with those files. The chart's rules and the other dashboard's queries are still checked. As strict on what is left |

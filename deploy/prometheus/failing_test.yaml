@@ -147,7 +147,7 @@ tests:
       - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="(zone b)",outage="one",cause="These fail there: db, web."}', values: 1x5 stale }
       - { series: 'leasemap_failing_service_info{job="leasemap-failing",instance="a",service="(zone b)",outage="two",cause="These fail there: web."}', values: _x6 1x54 }
     promql_expr_test:
-      - { expr: 'count(count_over_time(ALERTS{alertname="LeasemapRootFailing"}[2m]))', eval_time: 2m, exp_samples: [{ labels: "{}", value: 1 }] }
+      - { expr: 'count(count_over_time(ALERTS{alertname!="LeasemapFailingBlind"}[2m]))', eval_time: 2m, exp_samples: [{ labels: "{}", value: 1 }] }
     alert_rule_test:
       - eval_time: 1m
         alertname: LeasemapRootFailing

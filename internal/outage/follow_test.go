@@ -114,19 +114,21 @@ func TestOnlyCallersThatHaveFailedEndAnOutageWhoseProbeIsMissing(t *testing.T) {
 		"its first call fails": func(n int) []outage.Row { return []outage.Row{row("scraper", 1, int64(max(1-n, 0)))} },
 		"a job beside it":      func(n int) []outage.Row { return []outage.Row{row("job", int64(n%150/149), 0), row("scraper", 1, 0)} },
 	} {
-		s := new(scene).flows(60, row("scraper", 1, 0), row("web", 20, 0)).flows(2, row("web", 20, 20))
-		watch := silentFrom(s.now + 1)
-		if name == "a new one" {
-			watch.Silent, watch.Blinded = nil, watch.Silent
-		}
-		for n := range 500 {
-			if s.repeat(1, outage.Window{Flows: signal(calls(n)...), Watch: watch}); !s.pagesAfter() {
-				t.Errorf("%s: no page after %d windows, and %+v has ended", name, n, s.ended)
-				break
+		for _, blind := range []bool{false, true} {
+			s := new(scene).flows(60, row("scraper", 1, 0), row("web", 20, 0)).flows(2, row("web", 20, 20))
+			watch := silentFrom(s.now + 1)
+			if blind {
+				watch.Silent, watch.Blinded = nil, watch.Silent
 			}
-		}
-		if s.repeat(5, outage.Window{Flows: signal(row("web", 20, 0)), Watch: watch}); s.state.GoesOn() {
-			t.Errorf("%s: it goes on once the victim is served", name)
+			for n := range 500 {
+				if s.repeat(1, outage.Window{Flows: signal(calls(n)...), Watch: watch}); !s.pagesAfter() {
+					t.Errorf("%s, blind %v: no page after %d windows, and %+v has ended", name, blind, n, s.ended)
+					break
+				}
+			}
+			if s.repeat(5, outage.Window{Flows: signal(row("web", 20, 0)), Watch: watch}); s.state.GoesOn() {
+				t.Errorf("%s, blind %v: it goes on once the victim is served", name, blind)
+			}
 		}
 	}
 }

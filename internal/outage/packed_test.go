@@ -47,13 +47,14 @@ func fill(v reflect.Value, random *rand.Rand, chance float64, leftOut []string) 
 // This fails for a field that the coder lacks.
 func TestPackingKeepsEveryFieldOfAState(t *testing.T) {
 	var packer Packer
-	for seed := range uint64(1000) {
+	for seed := range uint64(1500) {
 		var s State
+		hasOutage := seed >= 1000
 		leftOut := []string{"detector.Open", "path.Outage", "path.Hurt"}
-		if seed%8 >= 4 {
+		if hasOutage {
 			leftOut = nil
 		}
-		if fill(reflect.ValueOf(&s).Elem(), rand.New(rand.NewPCG(seed, 0)), []float64{0.1, 0.2, 0.5, 1}[seed%4], leftOut); seed%8 >= 4 && !s.GoesOn() {
+		if fill(reflect.ValueOf(&s).Elem(), rand.New(rand.NewPCG(seed, 0)), []float64{0.1, 0.2, 0.5, 1}[seed%4], leftOut); hasOutage && !s.GoesOn() {
 			s.Lanes[Errors].Open = []open{{ID: 1}}
 		}
 		rest := packer.Pack(&s)

@@ -10,6 +10,6 @@
 
 **Cost.** A real outage from before a restore no longer pages, if its middlebox has no flows at all.
 
-**Test.** `TestARestoreLeavesItUnknownWhetherASilentGatewaysProbeHadStopped` in `internal/query`, which failed without the fix.
+**Test.** `TestARestoreExcusesOnlyARelayThatStoppedWithIt` in `internal/query` has its case, and now wants the page.
 
 **Undone** for [stewards-2](stewards-2.md). A backup now has the judge's state, with the excuses of the windows that it had judged.

@@ -7,13 +7,41 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	coordinationv1 "k8s.io/api/coordination/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	coordinationclient "k8s.io/client-go/kubernetes/typed/coordination/v1"
+
 	"github.com/leasemap/leasemap/agent/internal/rig"
 )
+
+// patientLeases waits for the API server however long it takes, so that a look fails only if its context was cancelled before it.
+type patientLeases struct {
+	coordinationclient.LeaseInterface
+}
+
+func withoutDeadline(ctx context.Context) context.Context {
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return ctx
+	}
+	return context.WithoutCancel(ctx)
+}
+
+func (l patientLeases) Get(ctx context.Context, name string, o metav1.GetOptions) (*coordinationv1.Lease, error) {
+	return l.LeaseInterface.Get(withoutDeadline(ctx), name, o)
+}
+
+func (l patientLeases) Create(ctx context.Context, lease *coordinationv1.Lease, o metav1.CreateOptions) (*coordinationv1.Lease, error) {
+	return l.LeaseInterface.Create(withoutDeadline(ctx), lease, o)
+}
+
+func (l patientLeases) Update(ctx context.Context, lease *coordinationv1.Lease, o metav1.UpdateOptions) (*coordinationv1.Lease, error) {
+	return l.LeaseInterface.Update(withoutDeadline(ctx), lease, o)
+}
 
 func startPair(t *testing.T) [2]*Pair {
 	k := rig.StartEmptyKubernetes(t)
 	k.CreateNamespace(t, "maps")
-	leases, log := k.CoordinationV1().Leases("maps"), slog.New(slog.DiscardHandler)
+	leases, log := patientLeases{k.CoordinationV1().Leases("maps")}, slog.New(slog.DiscardHandler)
 	return [2]*Pair{{Leases: leases, Name: "turn", Log: log}, {Leases: leases, Name: "turn", IsStandby: true, Log: log}}
 }
 

@@ -43,7 +43,7 @@ func TestNoRunsProgressClosesTheWindowsOfItsNamesake(t *testing.T) {
 			c.closeAll(50)
 		}
 		marks := func(n control.Notice) bool {
-			return n.Code == control.SourcesSilent && n.From <= at(1040) && n.To >= at(1600)
+			return n.Code == control.SourcesSilent && n.Source == "" && n.From <= at(1040) && n.To >= at(1600)
 		}
 		if c.Closed < at(1600) || !slices.ContainsFunc(c.Notices, marks) {
 			t.Fatalf("seed %d: once it is gone, windows close before %d with %s", seed, (c.Closed-at(0))/1e9, describe(c.Notices))

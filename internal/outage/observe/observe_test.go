@@ -225,8 +225,8 @@ func TestAProbeThatIsFarBehindIsMissingFromLaterWindows(t *testing.T) {
 	f.view.Fleet.HoldAll = first.Start()
 	for behind, missing := range map[hop.Window]bool{2: false, 400: true} {
 		f.view.Clock = (first + behind).Start()
-		if got := f.input(t, first+1, outage.Open).watch.Behind; len(got) > 0 != missing {
-			t.Errorf("at %d windows behind, sources are missing from %v", behind, got)
+		if got := f.input(t, first+1, outage.Open).watch; len(got.Behind) > 0 != missing || len(got.Missing) > 0 {
+			t.Errorf("at %d windows behind, the watch is %+v", behind, got)
 		}
 	}
 }

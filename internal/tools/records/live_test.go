@@ -323,6 +323,16 @@ func TestAStreamFailsARefusedDatagram(t *testing.T) {
 	}
 }
 
+func TestALoneSYNOfNoNamedNodeDoesNotFailWhileEventsAreMissing(t *testing.T) {
+	events, _ := eventsOf(t, hubbleEvent(1, client, server, call, "SYN"))
+	var fresh Events
+	fresh.Add(&events[0].RelayMessage)
+	r := Reducer{Unsure: events[0].Time + oneSecond}
+	if flows, _ := r.Reduce(&fresh, events[0].Time+30*oneSecond, events[0].Time+18*oneSecond); len(flows) != 1 || flows[0].Failed {
+		t.Errorf("got %+v", flows)
+	}
+}
+
 func TestALoneSYNFailsWhileEventsAreMissingOnlyIfItsNodeLacksNone(t *testing.T) {
 	events, _ := eventsOf(t, hubbleEvent(1, client, server, call+`,"node_name":"default/own"`, "SYN"))
 	for sound, failed := range map[string]bool{"own": true, "other": false} {

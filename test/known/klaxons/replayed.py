@@ -66,7 +66,7 @@ def cause_worsens(c):
         f.calls("web", f"api-{n}", 5, during((ZERO + 10, EVER)))
     need(paging(c, f, 2) == {"db"}, "db is not the one root at first")
     paging(c, f, 20)
-    if (now := c.scrape()[1]) != {"db"}:
+    if (now := c.pages()) != {"db"}:
         return f"when db got worse, its victims became roots: {sorted(now)} page"
 
 
@@ -135,10 +135,10 @@ def expected_port(c):
     f.route("edge-gw", 8443, "admin")
     f.calls("old-client", "admin", 2, via=("edge-gw", 8443), refused=down)
     need(paging(c, f, 20) == {"batch-export", "edge-gw"}, "other services page at first")
+    need(c.pages() == {"batch-export", "edge-gw"}, "the scrape has other pages")
     for caller, callee in (("prometheus", "*batch-*:9090"), ("old-client", "edge-gw:8443")):
         need(c.show("expected", "add", caller, callee.split(":")[0] if CONTROL else callee, "--why", "harmless")[0] == 0, "it was refused")
-    time.sleep(3)
-    if now := c.scrape()[1]:
+    if now := c.pages(awaited=set()):
         return f"{sorted(now)} page, though all failures are declared expected; before that, batch-export and edge-gw did"
 
 
@@ -168,7 +168,7 @@ def gateway_hidden(c):
         f.calls("browser", backend, rate, fails, via=("edge-gw", port), refused=dead)
     before = paging(c, f, 9)
     paging(c, f, 20)
-    if not (now := c.scrape()[1]) - before:
+    if not (now := c.pages()) - before:
         return f"the gateway has refused every call for 10 minutes, and only {sorted(now)} pages, as it did before"
 
 

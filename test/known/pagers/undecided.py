@@ -36,9 +36,9 @@ def dropped_port(c):
     return [f"{name} pages" for name in pages(c)]
 
 
-def backed_off(c, tries=0, failures=3):
+def backed_off(c, tries=0, failures=3, blocked=END - 235):
     """cart makes half of db's calls, and is blocked halfway through a window. After a few failures it stops for good."""
-    f, blocked = Fleet(END - 600), END - 235
+    f = Fleet(END - 600)
     calls(f, "web", "db", every(0.02, f.start, END))
     calls(f, "cart", "db", [*every(0.02, f.start, blocked + 0.02 * failures), *(every(tries, blocked + tries, END) if tries else [])], lambda t: t >= blocked)
     c.replay(f, END)
@@ -48,6 +48,11 @@ def backed_off(c, tries=0, failures=3):
 def tries_again(c):
     """The same, but after 30 failures it tries once in 5 s."""
     return backed_off(c, 5, 30)
+
+
+def tries_from_edge(c):
+    """As tries-again, but it is blocked as a window begins."""
+    return backed_off(c, 5, 30, END - 240)
 
 
 def gives_up(c):
@@ -108,4 +113,4 @@ def port_strays(c):
     return ["no row has shop's failures"] * (not any("shop" in row.get("behind", []) for row in rows))
 
 
-choose([dropped_port, backed_off, tries_again, gives_up, first_of_place, even_skew, lull, port_strays])
+choose([dropped_port, backed_off, tries_again, tries_from_edge, gives_up, first_of_place, even_skew, lull, port_strays])
