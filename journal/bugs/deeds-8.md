@@ -6,6 +6,6 @@
 
 **Cause.** A tenancy had one set of labels, and its claims were replaced for all open time.
 
-**Fix.** A claim has only the labels that held for all its time. A tenancy keeps its former labels, and its claims part where they changed. Between the two snapshots it has those that both have. Only a zone that had yet to be known is still dated back. The directory's format is now 7.
+**Fix.** A claim has only the labels that held for all its time. A tenancy keeps its former labels, and its claims part where they changed. Between the two snapshots it has those that both have. Only a zone that had yet to be known is still dated back.
 
 **Test.** `TestAVersionHoldsFromWhenItWasGiven` in `agent/internal/ledger`.

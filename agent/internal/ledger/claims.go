@@ -38,6 +38,11 @@ func (c claim) within(s Span) claim {
 	return c
 }
 
+// goesOnAs reports whether the next claim is the same tenure under other labels. A listing must have all of a tenure.
+func (c claim) goesOnAs(next claim) bool {
+	return !c.Sure.isEmpty() && c.Sure.Until == next.Sure.From && c.Yields == next.Yields && c.labelling != next.labelling
+}
+
 // appendClaim appends c, or joins it to the last claim if one can say both.
 func appendClaim(claims []claim, c claim) []claim {
 	if c.Possible.isEmpty() {

@@ -13,7 +13,7 @@ import (
 
 func TestStateThatIsNotThisSourcesIsRefused(t *testing.T) {
 	for content, want := range map[string]string{
-		`{"version":8,"state":7}`:        "format version 8",
+		`{"version":7,"state":7}`:        "format version 7",
 		`{"version":1,"source":"other"}`: `belongs to the source "other"`,
 		`{"version":1,"sour`:             "damaged",
 		`{"version":2}`:                  logFile,

@@ -84,3 +84,12 @@ func TestAServiceThatLosesItsLastHolderKeepsItsTeam(t *testing.T) {
 		t.Errorf("the map was told of the teams %v", teams)
 	}
 }
+
+func TestAListingHasTheTimeBeforeAVersionWasEdited(t *testing.T) {
+	b, db := newBench(t), holder("db").started(0)
+	b.seeEach(1, 30, db.versioned("16"))
+	b.seeEach(30, 60, db.versioned("17"))
+	b.Forget()
+	b.seeEach(60, 62, db.versioned("17"))
+	b.want("db", 5, 29.5, 40)
+}

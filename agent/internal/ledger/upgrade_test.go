@@ -86,7 +86,7 @@ func TestDirectoryOfVersion1OpensWhole(t *testing.T) {
 	if kept, removed := b.routes[Listener{"edge", 443}], b.routes[Listener{"edge", 80}]; len(kept) != 2 || !kept[0].Unsure || !kept[1].has(mark(100)) || slices.ContainsFunc(removed, routeClaim.lasts) || b.Source != "kubernetes" {
 		t.Errorf("%s has the routes %+v and %+v", b.Source, kept, removed)
 	}
-	if header, _ := os.ReadFile(filepath.Join(s.Dir, headerFile)); string(header) != "{\"version\": 7}\n" {
+	if header, _ := os.ReadFile(filepath.Join(s.Dir, headerFile)); string(header) != "{\"version\": 6}\n" {
 		t.Errorf("the header is %s", header)
 	}
 }

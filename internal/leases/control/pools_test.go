@@ -134,3 +134,12 @@ func TestAPoolOfOneAddressHasItOnlyBetweenTenants(t *testing.T) {
 	s.send(api.LeaseRequest{Source: "sched", LeaseScope: api.LeaseScope{Prefixes: prefixes(), Reserved: true}})
 	s.wantHolders(550, "office")
 }
+
+func TestAnAddressThatOnlyWidensAScopeIsNoPool(t *testing.T) {
+	release := leased(200, 4, "cart")
+	release.Kind = api.Release
+	s := emptyCluster(t, 1000, "file", "sched")
+	s.sendOnly("file", officeRange(50))
+	s.send(api.LeaseRequest{Source: "sched", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.0/30"), Reserved: true}, Events: []api.Event{leased(100, 4, "cart"), release}})
+	s.wantHolders(250, "", "", "", "", "office")
+}

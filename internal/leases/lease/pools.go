@@ -42,7 +42,8 @@ func (t *Table) ReservePools(at Position, b *Batch, reserves bool, from hop.Time
 	id := t.sources.lookup(source)
 	own := func(r record) bool { return r.source == id && r.addr.IsRange() && !r.isPoolClaim() }
 	stated := s.after(hop.Forever) // That also has the ranges by which events have widened it.
-	if b.Scope != nil && b.Stated.At != 0 && b.Stated.At != hop.Forever {
+	isStated := b.Scope != nil && b.Stated.At != 0 && b.Stated.At != hop.Forever
+	if isStated {
 		stated, _ = unpackScope(b.Scope) // Check has read it.
 		reserves = reserves && t.place(stated, b.Network)
 	}
@@ -53,6 +54,10 @@ func (t *Table) ReservePools(at Position, b *Batch, reserves bool, from hop.Time
 		}
 		reserved := reserves && p.leavesAt == hop.Forever && !stated.hasRangeAround(p.addr) &&
 			!slices.ContainsFunc(t.store.appendRecords(nil, p.addr, newest, 0, hop.Forever), own)
+		if reserved && !p.addr.IsRange() { // An event may have widened the scope by it.
+			former, _ := t.store.newestRevision(new(poolClaim(p.addr, id, true)))
+			reserved = isStated && stated.hasPart(p) || !isStated && former.ref != 0
+		}
 		r := poolClaim(p.addr, id, reserved)
 		if _, before := t.store.newestRevision(&r); !before.repeats(r.terms()) {
 			claims = append(claims, r)
