@@ -407,7 +407,7 @@ A tester who wrote none of them accepted these three. The first no longer pins t
 and the version in the first tick of `fence_test.go` as strict, and the fault check's weighing of a path once stricter.
 The assertion that no outage gets milder had been eased by more than [a fix](bugs/gongs-3.md) needed, and is as it was again.
 
-## From f2bf64fc to d9261295
+## From f2bf64fc to 34144903
 
 Someone who wrote none of them read every removed or altered line. Nothing changed in `test/faults`, `test/simulation`, `test/finality`, `test/allclear`, `test/upgrade`, `test/e2e` or `.ci/run`.
 
@@ -440,7 +440,7 @@ Each of the 71 ids that left the known issues has a file here, which leads to a 
 | klaxons-12, -15 and -19 in `fixed.txt` | One scrape within 5 s decided, in -15 after a sleep of 3 s. A stale or empty one passed -15 | They take only a fresh and whole scrape, and wait for it. -15 must have its pages first, and fails with a wrong port. **Weaker on speed:** the declaration has a minute |
 | The standby's tests | Each look had 5 s at a real API server | Their client has no deadline. None tested that |
 
-Under the race detector, the shares of `TestScansForOtherNodes…` were the same in 150 runs, and the throttle's counts moved by at most 2 in 5,700. The three tests of allocation use at most two thirds of their bounds, and no test runs beside them.
+Under the race detector, the shares of `TestScansForOtherNodes…` were the same in 150 runs, and the throttle's counts moved by at most 2 in 5,700. The four tests of allocation use at most two thirds of their bounds, and no test runs beside them.
 
 ## The rest of 409b11b0, and the features that were set aside
 
