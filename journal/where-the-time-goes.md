@@ -7,7 +7,7 @@ Do 24 machines of four cores hold the fleet load, with TLS and real delays betwe
 One machine can't say. It did not hold 25 million flows a second with three nodes, and the fleet needs 96 cores for its nodes and about 40 for its probes.
 
 The judge, questions across regions and a leader's change were then reworked, which raised a second question. Do the same machines now hold that load, and **are its final windows exact after faults?** No earlier run had checked that.
-[The third table](#the-third-table) and what follows it are the answer.
+[The third table](#the-third-table) and what follows it are the answer. [Later runs](where-the-fleet-breaks.md) have the tables of 0.6.1.
 
 ## The runs
 

@@ -9,7 +9,7 @@
 **Fix.** A question first finds the callers that it may have rows or warnings for: those on its own edges, those whose victims name an asked callee, and middleboxes. It passes over the victims of all others.
 Every test of `internal/query` was run once with both ways of drawing, and each pair of results was equal.
 
-**Gain by itself.** With the same outage the nodes take 1.7 to 2.7 cores, and keep up.
+**Gain.** The build also had a few other fixes, none of speed. With the same outage the nodes take 1.7 to 3.4 cores, and keep up.
 
 **What is left.** A question still looks at each victim a few times, and takes about 10 ms. An index by caller in the judge's view would end that.
 
