@@ -26,6 +26,7 @@ containers, with leases up to 90 s late.
 | | [A flow's cost over a whole cycle](whole-cycle.md) |
 | | [Making a flow cheaper](cheaper-flows.md) |
 | | [The flow's path after 0.6.0](cache-sized-lanes.md) |
+| | [A whole cycle of 0.6.1](cycle-of-0.6.1.md) |
 | Ingest | [How a probe states progress, retries and spools](client.md) |
 | | [Streams, not HTTP, for probes](probe-transport.md) |
 | | [A slow clock, or a slow path](slow-clocks.md) |

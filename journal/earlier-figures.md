@@ -447,7 +447,27 @@ The sizing table's first row was first worked out from the worst cost at 2M flow
 ## Release 0.6.0 against 0.5.1
 
 Commit 9af3a0d5b alternated with ae6ebe44, three runs each, 0.5.1 first. Each ran its own `bench`, so the generators differ too.
-[Performance](../docs/performance.md#one-region) has the commands and the main figures. These are the rest, in the order of the runs.
+That commit came after the release of 0.6.0, and is what the second table calls so. The first command plays the plain load, and the second a bad day.
+
+```sh
+leasemap bench --rate 5000000 --seed 91873 --close-delay 2s --warmup 20s --duration 70s
+leasemap bench --rate 5000000 --seed 91873 --close-delay 2s --warmup 20s --duration 150s \
+  --shape clusters --witnesses 0.05 --queries 1000 \
+  --fault kill --fault-node control --fault-at 60s --fault-until 100s
+```
+
+| Measure | Plain, 0.5.1 | Plain, later | Bad day, 0.5.1 | Bad day, later |
+|---|---|---|---|---|
+| Millions of flows for each CPU-second of the nodes (goals: 3.3 and 2.6) | **1.63, 1.84, 2.17** | **1.70, 1.56, 1.74** | **0.33, 0.34, 0.33** | **0.87, 0.87, 0.81** |
+| New edge, p99, in s (goal: 2) | 0.72, 0.72, 0.66 | 0.70, 0.74, 0.70 | **56, 75, 58** | 1.08, 0.96, **2.49** |
+| New edge, worst, in s (goal: 5) | 0.85, 0.75, 0.74 | 0.73, 0.81, 0.82 | **70, 85, 66** | 1.66, 1.86, **5.09** |
+| Correction after a late lease, p99, in s (goal with a fault: 10) | 0.89, 0.96, 0.74 | 0.73, 0.79, 0.73 | **47, 60, 49** | 6.5, 2.3, **22** |
+| Question, p99, in ms (goal: 100) | 24, 19, 17 | 15, 33, 35 | **Over 10,000** in each | 20, 16, **110** |
+| Questions that failed | None | None | **32%, 30%, 35%** | None |
+| Stale or partial answers (goal: 0.1%) | None | **2.1%, 2.7%, 2.0%** | **3.3%, 4.7%, 3.7%** | **0.4%, 1.7%, 0.9%** |
+| Peak memory of a node, in GiB | 0.85, 0.84, 0.84 | 1.40, 1.48, 1.36 | 4.4, 5.2, 5.3 | 2.9, 2.9, 3.5 |
+
+These are the rest, in the order of the runs.
 
 | | Plain, 0.5.1 | Plain, 0.6.0 | Bad day, 0.5.1 | Bad day, 0.6.0 |
 |---|---|---|---|---|
