@@ -104,7 +104,7 @@ In the calm run, one service of 20,000 was a critical root for 25 s, though ever
 
 The Kestrel load ran with `--shape clusters --witnesses 0.05`, and every call to the gateway failed from 130 s on. Three VMs of 8 cores each had a node in a cgroup of 4 GiB, page cache included, and two more played the probes.
 
-At b67d0777 it [collapsed when the gateway died](bugs/gateway-down-starves.md), and was stopped after 13 minutes. The second try had that fix, and these are its first 26 minutes. Its windows had not been checked then.
+At b67d0777 it [collapsed when the gateway died](bugs/gateway-down-starves.md), and was stopped after 13 minutes. The second try had that fix, and these are its first 47 minutes. Its windows had not been checked then.
 
 | Minutes | Peak memory of each node, in GiB | Cores of each | Worst lag of answers, the judge and corrections, in s | Scrapes with the gateway's page |
 |---|---|---|---|---|
@@ -113,9 +113,15 @@ At b67d0777 it [collapsed when the gateway died](bugs/gateway-down-starves.md), 
 | 10 to 15 | 3.2, 2.9, 3.1 | 3.0, 2.0, 2.3 | 1.4, 8.7, 32 | All |
 | 15 to 20 | 3.2, 2.6, 2.7 | 3.4, 1.9, 2.1 | 1.2, 12, 40 | All |
 | 20 to 25 | 3.0, 2.5, 2.6 | 3.2, 1.8, 2.1 | 1.0, 3.2, 57 | All |
+| 25 to 30 | 3.1, 2.8, 2.9 | 3.5, 2.0, 2.3 | 2.8, 19, 89 | All |
+| 30 to 35 | 3.2, 2.9, 3.2 | 3.9, 2.1, 2.5 | 3.3, 19, 102 | All |
+| 35 to 40 | 3.2, 3.4, 3.2 | 4.5, 4.8, 2.5 | 9.9, 23, 161 | All |
+| 40 to 45 | 3.2, 3.4, 3.4 | 3.5, 4.9, 4.8 | 23, 119, 82 | All but one, which got no answer |
 
 The first node judges, and 3.2 GiB is the limit that it gives its heap. Its status said that memory was tight, so it labelled no edge likely real or ghost. Corrections fell further behind in each redeploy.
 **`leasemap_failing_up` was 0 in nine scrapes of ten,** since new callers' failures "have yet to be judged". The likely cause is that a dead gateway's ghosts fail in every window.
+
+**The hour failed.** All three nodes came to their heaps' limit, ingest was refused for memory, and the kernel killed the second node in the 47th minute. What grows is not known. The host took up to 0.4 of a core from a node.
 
 ## What stands in the way
 
