@@ -24,9 +24,10 @@ const (
 // It counts in the window in which it ended, and is in no total of flows.
 type Request struct {
 	// Time is when it ended.
-	Time time.Time      `json:"time"`
-	Src  netip.AddrPort `json:"src"`
-	Dst  netip.AddrPort `json:"dst"`
+	Time time.Time `json:"time"`
+	// Src has the address :: if the log hides the client. No range owns that.
+	Src netip.AddrPort `json:"src"`
+	Dst netip.AddrPort `json:"dst"`
 	// Backend is that of the last attempt. Without one, the request ended at Dst.
 	Backend netip.AddrPort `json:"backend,omitzero"`
 	// Status is the HTTP status, or 0 if there was no reply. That, or 500 and more, is an error.

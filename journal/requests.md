@@ -74,6 +74,25 @@ A bit for "failed" beside the status would have changed all three, and only kept
 `TestRealProxiesLinesHaveTheRightOutcomeAndBackend` holds the rules to the real programs. Envoy was not run.
 The seeded test of rotations, run once with 3,000 seeds, also found an older double count: a copy that got the inode of a deleted empty file.
 
+## An error belongs to whoever made it
+
+The readers then had a rule for each line that had been reported, and six of eight logs with near relatives failed. Their default was the fault: any error of a line that named an upstream was that upstream's.
+Now each ending has a *cause* (`outcome.go`), and each proxy's own list maps to those: HAProxy's termination states, Envoy's response flags, nginx's groups of attempts, and the places where Traefik's source writes a status.
+About 170 odd requests were played through HAProxy 2.6, nginx 1.22 and Traefik 3.7 first, which changed three rules that had been planned.
+
+| Case | Tried or weighed | Chosen |
+|---|---|---|
+| HAProxy's `-1 CD--` | Always an upload that was broken off. But a cancelled stream of HTTP/2 has that line too, so a hung gRPC service would never page | No error only for a POST, PUT or PATCH of HTTP/1. Under `option abortonclose`, such a client that resets while it waits is missed |
+| nginx's 502 with no attempt | The proxy's own, since it could not look a name up. But Docker's DNS drops the name of a dead container | The upstream's. Only 500 is nginx's own |
+| Traefik's 500 with no service | The proxy's own. But its provider for the Gateway API answers so for a Service that it can't load | The proxy's own, but for an empty one of that provider |
+| `X-Accel-Redirect` | One request, for the first backend. The second one's edge would then have only errors | A request for each backend that answered |
+| A fallback after a 5xx | The fallback's good request, as before. A dead service behind a sorry page from another server then had no error | The first backend's error |
+| No live upstream under `grpc_pass` | A variable for the name, but nginx has none. A `map` that `proxy_bind` evaluates keeps `$proxy_host` through an error page, but changes how nginx connects, and was not tried | The servers that have just failed together are that upstream's. Of two such sets neither is, and `set $proxy_host` names them |
+| A client at `127.0.0.1` | No range owns loopback: that changes how stored flows count. The proxy as its own client: its requests would be relays | The client `::`, which nobody owns, from cluster version 9 |
+| A sidecar's own error | The called service's, as before | The client's, whose part it is. A waypoint's stays the called service's |
+
+A reply that HAProxy replaces (`LH`) stays the backend's, since its own status is not logged. Envoy and Traefik don't show whether a client that left had sent its whole body, unless Traefik keeps `Content-Length`.
+
 ## Replies that break off
 
 nginx 1.22 was run with backends that closed, reset and stalled after a good status, with fixed and chunked lengths, buffered and not.
@@ -145,8 +164,8 @@ Hints and samples use flows only.
 
 | Proxy | Also an error | No error |
 |---|---|---|
-| nginx | A reply that broke off at the backend. Only the error log shows that, and it is read only [beside the access log of a container](bugs/couriers-4.md) | A request that `limit_req` or `limit_conn` turned away |
-| HAProxy | A reply that broke off at the server's end, such as 200 with `SD` or `sD` | A request that was tarpitted or denied, or that its client never finished |
+| nginx | A reply that broke off at the backend. Only the error log shows that, and it is read only [beside the access log of a container](bugs/couriers-4.md) | A request that `limit_req` or `limit_conn` turned away, or whose protocol nginx lacks |
+| HAProxy | A reply that broke off at the server's end, such as 200 with `SD` or `sD` | A request that was tarpitted, dropped or denied, that no backend takes, or that its client never finished |
 | Traefik | | A WebSocket, which it logs with status 0 |
 | Envoy, Istio | A good status with a flag for a failure, such as `UH`, `UF`, `UT` or `UC`. That is how a failed gRPC call is logged | A request that was rate-limited (`RL`) |
 
@@ -162,7 +181,8 @@ Hints and samples use flows only.
 |---|---|
 | A retry | The last server that was tried. `0.0.0.1`, which ingress-nginx tries when it has none, is no server |
 | The server did not answer, and its address has changed hands since it last did, or that was over an hour ago | No backend, and so [its upstream's service](#requests) |
-| nginx fetched an error page | The server that failed. If none did, it has no backend |
+| nginx fetched an error page, or fell back to another upstream | The server that failed. If none did, it has no backend |
+| The proxy ran out of something, could not ask an auth service, or answered by a rule | The proxy |
 | Traefik may have fetched an error page | No backend, since the line then names only the page's server. That is assumed unless the service has its router's name or has served that router, or the reply has no page |
 | Traefik's server is a host name | No backend |
 | A sidecar or a waypoint could not reach its backend | The Service's address that the client called, since a dead pod's address may have a new tenant |
@@ -175,6 +195,7 @@ Each is counted by its reason. `import` and `recompute` print the counts as note
 |---|---|
 | One that can't be read | Its windows get `flows_lost`. Other lines and files go on |
 | A diagnostic, or a TCP connection's | None |
+| A subrequest of nginx's, such as a mirror's | None |
 | A request over a Unix socket | It has no client, and counts nowhere |
 | An inbound one of a sidecar | The caller's sidecar logs that request. If the caller has none, only its connections are seen, and the agent warns |
 

@@ -82,13 +82,18 @@ func (r Request) API() api.Request {
 	return converted
 }
 
-func (r Request) needsVersion4() bool { return r.Interrupted || r.Stalled || r.SilentSeconds != 0 }
+func (r Request) needsVersion4() bool {
+	return r.Interrupted || r.Stalled || r.SilentSeconds != 0 || r.Src == Addr{}
+}
+
+var localhost = Addr4(127<<24 | 1)
 
 // InVersion3 changes some requests to what release 0.6.0 would have sent, which a cluster takes before it has version 9.
 func InVersion3(requests []Request) []Request {
 	requests = slices.DeleteFunc(requests, func(r Request) bool { return r.Stalled })
 	for i := range requests {
-		requests[i].Interrupted, requests[i].SilentSeconds = false, 0
+		r := &requests[i]
+		r.Src, r.Interrupted, r.SilentSeconds = cmp.Or(r.Src, localhost), false, 0
 	}
 	return requests
 }

@@ -19,6 +19,9 @@ func TestRequestsInVersion3AreThoseOf060(t *testing.T) {
 	if got := hex.EncodeToString(new(Encoder).AppendLog(nil, header, earlier)); got != requestsOf060 {
 		t.Errorf("got %s", got)
 	}
+	if hidden := []Request{{Dst: Addr4(2)}}; !hidden[0].needsVersion4() || InVersion3(hidden)[0].Src.Netip().String() != "127.0.0.1" {
+		t.Errorf("a hidden client becomes %+v", hidden)
+	}
 	var c Columns
 	for _, want := range [][]Request{requests, earlier} {
 		data := new(Encoder).AppendLog(nil, header, want)

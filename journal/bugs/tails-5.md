@@ -8,6 +8,6 @@
 
 **Fix.** If the backend's last attempt has 500 or more, that is the request's status.
 
-**Cost.** A dead backend pages though nginx serves its clients from a stale cache. If another upstream makes the page, the request is that one's, so only a probe shows the failure.
+**Cost.** A dead backend pages though nginx serves its clients from a stale cache.
 
 **Test.** Lines in `internal/tools/accesslog/accesslog_test.go`.

@@ -103,4 +103,24 @@ func TestADeadBackendKeepsItsErrorsUntilAnotherHasItsAddress(t *testing.T) {
 	}
 }
 
+func TestNoRangeOwnsAClientThatItsLogHides(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	h := startLogged(t, *firstSeed, []api.Event{{Service: "ingress", Role: api.RoleGateway}, {Service: "checkout"}})
+	start := h.Now()
+	h.send(api.Event{Kind: api.Acquire, Time: start, Prefix: netip.MustParsePrefix("::/0"), Workload: "internet", Service: "internet"}, 0)
+	h.Run(15 * time.Second)
+	for _, client := range []string{"[::]:0", "[2001:db8::1]:0"} {
+		h.logLine(api.Request{Src: netip.MustParseAddrPort(client), Dst: netip.AddrPortFrom(address(0), 80), Backend: netip.AddrPortFrom(address(1), 80), Status: 200})
+	}
+	h.Run(4 * time.Minute)
+
+	got := map[string]int64{}
+	for _, e := range h.edges(query.Filter{Range: query.Range{From: start, To: start.Add(time.Minute)}}).Edges {
+		got[e.Caller] += e.Requests
+	}
+	if want := map[string]int64{"internet": 1, api.Unattributed: 1}; !maps.Equal(got, want) {
+		t.Errorf("the requests are %v, want %v", got, want)
+	}
+}
+
 func isInterrupted(w api.Warning) bool { return w.Code == api.WarnInterrupted }

@@ -30,6 +30,8 @@ func serveCheckout(w http.ResponseWriter, r *http.Request) {
 	switch r.URL.Path[strings.LastIndexByte(r.URL.Path, '/'):] {
 	case "/broken":
 		http.Error(w, "out of stock", http.StatusInternalServerError)
+	case "/accel":
+		w.Header().Set("X-Accel-Redirect", "/page")
 	case "/socket":
 		raw("HTTP/1.1 101 Switching Protocols\r\nConnection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Accept: s3pPLMBiTxaQ9kYGzzhZRbK+xOo=\r\n\r\n")
 	case "/dies", "/leaves":
@@ -46,30 +48,35 @@ func serveCheckout(w http.ResponseWriter, r *http.Request) {
 // The rules of each proxy are held to the lines that the real one writes.
 func TestRealProxiesLinesHaveTheRightOutcomeAndBackend(t *testing.T) {
 	t.Parallel()
-	const good, failed, turnedAway = "checkout", "checkout failed", "ingress"
+	const good, failed, turnedAway, own, noServer = "checkout", "checkout failed", "ingress", "ingress failed", "ingress failed for an upstream"
 	for i, c := range []struct {
 		format accesslog.Format
-		// In rules, PAGES and CHECKOUT stand for addresses. LOG is the access log, which in a container has the errors too.
+		// In rules, PAGES, DEAD and CHECKOUT stand for addresses. LOG is the access log, which in a container has the errors too.
 		rules string
 		calls [][2]string
 	}{
 		{"nginx", `location /paged { proxy_pass http://CHECKOUT; proxy_intercept_errors on; error_page 500 /page; }
 			location /page { proxy_pass http://PAGES; } location /limited { limit_req zone=one; proxy_pass http://CHECKOUT; error_page 503 /page; }
+			location /sorry { proxy_pass http://DEAD; error_page 502 = /page; } location /unbound { proxy_bind 192.0.2.1; proxy_pass http://CHECKOUT; }
 			location /unbuffered { proxy_pass http://CHECKOUT; proxy_buffering off; } proxy_http_version 1.1; error_log LOG error;`,
 			[][2]string{{"/paged/", good}, {"/paged/broken", failed}, {"/limited", good}, {"/limited", turnedAway}, {"/dead", "dead failed"},
-				{"/checkout/dies", failed}, {"/unbuffered/dies", failed}, {"/unbuffered/leaves", good}, {"/checkout/", good}}},
+				{"/checkout/dies", failed}, {"/unbuffered/dies", failed}, {"/unbuffered/leaves", good}, {"/checkout/", good},
+				{"/checkout/accel", "pages after checkout"}, {"/sorry", "dead failed"}, {"/unbound", own}}},
 		{"haproxy", "timeout tarpit 1ms\nhttp-request tarpit if { path /tarpit }\nhttp-request deny deny_status 503 if { path /limited }\n" +
-			"use_backend impatient if { path /stall }\nbackend impatient\ntimeout server 1s\nserver a CHECKOUT",
-			[][2]string{{"/checkout/socket", good}, {"/stall", failed}, {"/tarpit", turnedAway}, {"/limited", turnedAway}, {"/checkout/broken", failed}}},
+			"http-request silent-drop if { path /dropped }\nhttp-request return status 503 if { path /closed }\nuse_backend empty if { path /empty }\n" +
+			"use_backend impatient if { path /stall }\nbackend empty\nbackend impatient\ntimeout server 1s\nserver a CHECKOUT",
+			[][2]string{{"/checkout/socket", good}, {"/stall", failed}, {"/tarpit", turnedAway}, {"/limited", turnedAway}, {"/checkout/broken", failed},
+				{"/dropped", turnedAway}, {"/closed", own}, {"/empty", noServer}}},
 		{"traefik", "    paged: {rule: 'PathPrefix(`/paged`)', service: checkout, middlewares: [pages]}\n    other: {rule: 'PathPrefix(`/other`)', service: dead}\n" +
-			"  middlewares:\n    pages: {errors: {status: ['500'], service: pages, query: /broken}}\n",
-			[][2]string{{"/checkout/socket", good}, {"/paged/", good}, {"/paged/broken", "ingress failed"}, {"/checkout/broken", failed}, {"/other", "dead failed"},
+			"    guarded: {rule: 'PathPrefix(`/guarded`)', service: checkout, middlewares: [auth]}\n" +
+			"  middlewares:\n    auth: {forwardAuth: {address: 'http://DEAD'}}\n    pages: {errors: {status: ['500'], service: pages, query: /broken}}\n",
+			[][2]string{{"/checkout/socket", good}, {"/paged/", good}, {"/paged/broken", noServer}, {"/guarded", own}, {"/checkout/broken", failed}, {"/other", "dead failed"},
 				{"/checkout/dies", good + " interrupted"}, {"/checkout/leaves", good + " interrupted"}}},
 	} {
 		t.Run(string(c.format), func(t *testing.T) {
 			t.Parallel()
 			g := newIngress(t, c.format, i+7)
-			g.rules = strings.NewReplacer("PAGES", g.pages, "CHECKOUT", g.checkout, "LOG", g.log).Replace(c.rules)
+			g.rules = strings.NewReplacer("PAGES", g.pages, "DEAD", g.dead, "CHECKOUT", g.checkout, "LOG", g.log).Replace(c.rules)
 			g.start(t, true)
 			client := netip.AddrFrom4([4]byte{127, byte(i + 7), 0, 11})
 			var want []string
@@ -108,6 +115,9 @@ func (g ingress) call(t *testing.T, from netip.Addr, path string) {
 	upgrade := map[bool]string{true: "Connection: upgrade\r\nUpgrade: websocket\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n"}[strings.HasSuffix(path, "/socket")]
 	_, err = fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: shop\r\n%s\r\n", path, upgrade)
 	rig.Check(t, err)
+	if path == "/dropped" {
+		return
+	}
 	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	if strings.HasSuffix(path, "/leaves") || strings.HasSuffix(path, "/dies") && err != nil { // A buffered status may never be sent.
 		return
@@ -127,8 +137,13 @@ func (g ingress) outcomes(t *testing.T, client netip.Addr) (all []string, _ []by
 	p := accesslog.Parser{Format: g.format, Middlebox: netip.MustParseAddrPort(g.listen).Addr()}
 	for line := range strings.Lines(string(text)) {
 		if r, ok, _ := p.Parse(line); ok && r.Src.Netip() == client {
-			at := map[string]string{g.checkout: "checkout", g.dead: "dead", g.pages: "pages", netip.AddrPort{}.String(): "ingress"}[r.API().Backend.String()]
-			all = append(all, at+map[bool]string{true: " failed"}[wire.IsError(r.Status)]+map[bool]string{true: " interrupted"}[r.Interrupted])
+			names := map[string]string{g.checkout: "checkout", g.dead: "dead", g.pages: "pages", netip.AddrPort{}.String(): "ingress"}
+			at, failed := names[r.API().Backend.String()], wire.IsError(r.Status)
+			for _, before := range p.Earlier {
+				at += " after " + names[before.API().Backend.String()]
+			}
+			named := failed && r.Backend == wire.Addr{} && r.Upstream != 0
+			all = append(all, at+map[bool]string{true: " failed"}[failed]+map[bool]string{true: " for an upstream"}[named]+map[bool]string{true: " interrupted"}[r.Interrupted])
 		}
 	}
 	return all, text

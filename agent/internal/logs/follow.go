@@ -349,7 +349,7 @@ func (f *follower) parse(file *file, lines string) {
 	for line := range strings.Lines(lines) {
 		r, ok, err := l.Parse(line)
 		if l.judge(file, line, ok, err); ok {
-			if f.requests = append(f.requests, r); len(f.requests)%accesslog.LateBy == 0 {
+			if f.requests = append(append(f.requests, l.Earlier...), r); len(f.requests)%accesslog.LateBy <= len(l.Earlier) {
 				amend()
 			}
 		} else if err != nil {

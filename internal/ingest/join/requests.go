@@ -154,6 +154,9 @@ func (j *joinedRequest) set(r *request, wide wideAddresses, owners *[requestEnds
 	if r.flags&tooLong != 0 {
 		owners = new([requestEnds]hop.Party)
 	}
+	if w := r.ends[client]; w.isWide() && wide.at(w).IP == (address.IP{}) { // The log hides its client.
+		owners = &[requestEnds]hop.Party{callee: owners[callee], middlebox: owners[middlebox]}
+	}
 	j.window, j.hop, j.upstream, j.flags = r.last.Window(), hop.NewKey(owners[client], owners[callee], r.port), r.upstream, r.flags
 	if owners[callee] == changedHands {
 		j.hop, j.flags = hop.NewKey(owners[client], owners[middlebox], 0), j.flags|noBackend

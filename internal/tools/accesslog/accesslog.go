@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/http"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -93,6 +92,11 @@ type entry struct {
 	unanswered bool
 	// covered says that the backend gave no reply, though a page or a cache may have given the client any status.
 	covered bool
+	// own says that the proxy made its error.
+	own bool
+	// attempts are those of nginx's that decided it. Earlier are those that other backends answered first, as with X-Accel-Redirect.
+	attempts group
+	earlier  []group
 	// connection is nginx's number for the client's, with a star before it.
 	connection string
 	// forwarded is the client that nginx took from a header, if the line has that too.
@@ -111,7 +115,12 @@ type Parser struct {
 	Answers *Answers
 	Memory
 	Tally
+	// Earlier has the requests that other backends answered on the way to the one that Parse last returned. They count too, before it.
+	Earlier []wire.Request
 
+	outcasts []outcast
+	// hasHosts says that some object of Envoy's had upstream_host, so that one without it had no backend.
+	hasHosts bool
 	// served has nginx's latest requests, and returned counts all.
 	served   []served
 	returned int
@@ -127,6 +136,8 @@ type Memory struct {
 	// Gateway says that an Istio log's last line with a backend was a gateway's. Pod is the address that an Envoy calls on from.
 	Gateway bool       `json:"gateway,omitempty"`
 	Pod     netip.Addr `json:"pod,omitzero"`
+	// Nested is where a sidecar sees a client that is inside its pod, as a virtual machine is.
+	Nested netip.Addr `json:"nested,omitzero"`
 	// Breaks are those in nginx's error log that no request has had yet.
 	Breaks []replyBreak `json:"breaks,omitempty"`
 }
@@ -136,6 +147,7 @@ func (p *Parser) Parse(line string) (wire.Request, bool, error) {
 	if p.Answers == nil {
 		p.Answers = new(Answers)
 	}
+	p.Earlier = p.Earlier[:0]
 	line, stream, err := p.unwrap(strings.TrimLeft(line, "\x00\ufeff"))
 	if line = strings.TrimSpace(line); err == nil && line == "" {
 		return wire.Request{}, false, nil
@@ -145,7 +157,7 @@ func (p *Parser) Parse(line string) (wire.Request, bool, error) {
 		r, err = p.read(line, stream)
 	}
 	if err == nil {
-		p.Requests++
+		p.Requests += 1 + len(p.Earlier)
 		return r, true, nil
 	}
 	why, known := errors.AsType[remark](err)
@@ -175,10 +187,19 @@ func (p *Parser) read(line, stream string) (wire.Request, error) {
 	if err == nil && p.Check != nil {
 		err = p.Check(r)
 	}
-	if err == nil {
-		p.noteServed(&e, wrapped)
+	if err != nil {
+		return r, err
 	}
-	return r, err
+	for _, g := range e.earlier {
+		if before := r; !staysLocal(g.backend(), e.middlebox) {
+			before.Backend, before.BackendPort, before.Status = wire.AddrFrom(g.backend().Addr()), g.backend().Port(), uint16(g.status())
+			before.Upstream, before.Interrupted = 0, false
+			before.SilentSeconds = p.Answers.silence(&before, false)
+			p.Earlier = append(p.Earlier, before)
+		}
+	}
+	p.noteServed(&e, wrapped)
+	return r, nil
 }
 
 func (p *Parser) entry(line string) (entry, error) {
@@ -211,39 +232,6 @@ var (
 
 func (p *Parser) lacks(field string) error { return &LackError{p.Format, field} }
 
-const (
-	// noReply is the status of a request whose reply never came, or broke off.
-	noReply = 0
-	// clientClosed is what nginx and Traefik log for a client that left before any reply.
-	clientClosed = 499
-)
-
-// broken returns the status of a request that failed, though its line may have a good one. A tunnel may end in any way.
-func broken(status int64) int64 {
-	if status >= http.StatusOK && status < http.StatusBadRequest {
-		return noReply
-	}
-	return status
-}
-
-// abandoned returns the status of a request whose client left. That is an error only if it was waiting for a backend.
-func abandoned(waited bool) int64 {
-	if waited {
-		return noReply
-	}
-	return clientClosed
-}
-
-// isGRPCFault reports whether a gRPC status is the server's fault: Unknown, DeadlineExceeded, Unimplemented, Internal, Unavailable
-// or DataLoss. The first counts only as a number, since some releases of Envoy log its name for every reply that is not gRPC.
-func isGRPCFault(status string) bool {
-	switch status {
-	case "2", "4", "12", "13", "14", "15", "DeadlineExceeded", "Unimplemented", "Internal", "Unavailable", "DataLoss":
-		return true
-	}
-	return false
-}
-
 // given returns the middlebox's address for a line that has the one that its client called. The PROXY protocol makes that a balancer's.
 func (p *Parser) given(called netip.AddrPort) netip.AddrPort {
 	if p.Middlebox.IsValid() {
@@ -273,8 +261,15 @@ func (p *Parser) request(e *entry, wrapped bool) (wire.Request, error) {
 		}
 		e.middlebox = netip.AddrPortFrom(own, 0)
 	}
-	if a := e.backend.Addr(); (a == localhost || a == netip.IPv6Loopback()) && !e.middlebox.Addr().IsLoopback() {
-		e.backend = netip.AddrPort{} // The request stayed on the middlebox's own machine.
+	if isLocalhost(e.middlebox.Addr()) {
+		e.middlebox = p.given(e.middlebox)
+	}
+	if p.tieToServers(e); staysLocal(e.backend, e.middlebox) {
+		e.backend = netip.AddrPort{}
+	}
+	if staysLocal(e.client, e.middlebox) {
+		e.client = netip.AddrPortFrom(netip.IPv6Unspecified(), e.client.Port())
+		p.lines[hiddenClient]++
 	}
 	if e.status < 0 || e.status > api.MaxStatus {
 		return wire.Request{}, fmt.Errorf("%d is no status", e.status)
@@ -292,8 +287,21 @@ func (p *Parser) request(e *entry, wrapped bool) (wire.Request, error) {
 	if e.upstream != none {
 		converted.Upstream = wire.UpstreamID([]byte(e.upstream))
 	}
-	converted.SilentSeconds = p.Answers.silence(&converted, e.covered || e.unanswered && wire.IsError(converted.Status))
+	converted.SilentSeconds = p.Answers.silence(&converted, e.covered || e.unanswered && e.failed())
 	return converted, nil
 }
 
-var localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+var (
+	localhost = netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	// Istio's sidecar calls into its pod from these.
+	sidecar4, sidecar6 = netip.AddrFrom4([4]byte{127, 0, 0, 6}), netip.AddrFrom16([16]byte{15: 6})
+)
+
+func isLocalhost(a netip.Addr) bool {
+	return a == localhost || a == netip.IPv6Loopback() || a == sidecar4 || a == sidecar6
+}
+
+// staysLocal reports whether an end is on the middlebox's own machine, at an address that means nothing elsewhere.
+func staysLocal(end, middlebox netip.AddrPort) bool {
+	return isLocalhost(end.Addr()) && !middlebox.Addr().IsLoopback()
+}

@@ -71,7 +71,7 @@ func TestIngressNginxCountsTheLastAttempt(t *testing.T) {
 		"42:30.500 0s 127.0.0.11 > 10.0.0.2 none 502",
 		"42:30.500 0s 127.0.0.11 > 10.0.0.2 none 503",
 		"42:30.500 1ms 127.0.0.11 > 10.0.0.2 127.0.0.21:18080 502",
-		"42:30.500 1ms 127.0.0.11 > 10.0.0.2 127.0.0.21:18080 200",
+		"42:30.500 1ms 127.0.0.11 > 10.0.0.2 127.0.0.22:18080 502",
 		"42:30.500 2ms 198.51.100.4 > 10.0.0.2 127.0.0.21:18080 200",
 		"42:30.500 6ms 203.0.113.9 > 10.0.0.2 127.0.0.21:18080 200")
 }
@@ -126,6 +126,9 @@ var lines = []struct {
 	{"haproxy", `leasemap="1799394121.290 0 0 10.4.1.23 10.4.0.5 443 -1 - - checkout"`, "42:01.290 0s 10.4.1.23 > 10.0.0.2 none 0"},
 	{"haproxy", `Server a/s1 is DOWN, reason: Layer7 wrong status, code: 500, info: "HTTP/1.1"`, ""},
 	{"haproxy", nginxMarked, "lacks"},
+	{"haproxy", `10.4.1.23:40171 [08/Jan/2027:07:42:01.795] db db/a 1/0/1 58 -- 1/1/0/0/0 0/0`, ""},
+	{"haproxy", `Jan  8 07:42:01 edge haproxy[7]: 10.4.1.23:40171 [08/Jan/2027:07:42:01.795] db~ db/<NOSRV> -1/-1/+0 +0 SC 1/1/0/0/+3 0/0`, ""},
+	{"istio", istioOutbound + " route v2", bySidecar},
 	{"traefik", `10.4.1.23 - - [08/Jan/2027:07:42:01 +0000] "GET /pay HTTP/1.1" 200 2 "-" "-" 1 "a@file" "http://10.4.1.27:8080" 40ms`, "lacks"},
 	{"traefik", `{"level":"info","message":"Starting provider"}`, ""},
 	{"traefik", `{"StartUTC":"2027-01-08T07:42:01.25Z","Duration":1,"ClientAddr":"10.4.1.23:5","DownstreamStatus":200,"ServiceName":"a@file"}`, "lacks"},

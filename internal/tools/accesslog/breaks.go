@@ -128,7 +128,7 @@ func (p *Parser) takeBreak(e *entry) {
 
 // noteServed keeps a request that is about to be returned.
 func (p *Parser) noteServed(e *entry, wrapped bool) {
-	if p.returned++; p.Format != "nginx" || !wrapped && e.connection == "" {
+	if p.returned += 1 + len(p.Earlier); p.Format != "nginx" || !wrapped && e.connection == "" {
 		return
 	}
 	s := served{client: e.clientInErrors(), backend: e.backend, end: e.end}

@@ -2,9 +2,7 @@ package accesslog
 
 import (
 	"cmp"
-	"net/http"
 	"net/netip"
-	"slices"
 	"strings"
 	"time"
 )
@@ -32,6 +30,9 @@ const (
 	envoyServerName
 	envoyDetails
 	envoySent
+	envoyWaited
+	envoyMethod
+	envoyRoute
 	envoyFields
 )
 
@@ -41,7 +42,8 @@ var envoyNames = map[string]int{
 	"downstream_direct_remote_address": envoyPeer, "downstream_local_address": envoyCalled, "upstream_local_address": envoyOwn,
 	"upstream_host": envoyBackend, "upstream_cluster": envoyCluster, "downstream_remote_address": envoyClient,
 	"response_flags": envoyFlags, "grpc_status": envoyGRPC, "x_forwarded_for": envoyForwarded, "authority": envoyAuthority, "requested_server_name": envoyServerName,
-	"response_code_details": envoyDetails, "bytes_sent": envoySent,
+	"response_code_details": envoyDetails, "bytes_sent": envoySent, "upstream_service_time": envoyWaited, "x-envoy-upstream-service-time": envoyWaited,
+	"method": envoyMethod, "route_name": envoyRoute,
 }
 
 type envoyLine [envoyFields]string
@@ -90,26 +92,44 @@ func (p *Parser) meshObject(line string, istio bool) (entry, error) {
 	if err := members(line, envoyNames, f[:]); err != nil {
 		return entry{}, err
 	}
-	switch {
-	case f[envoyStatus]+f[envoyBackend] == "":
+	if f[envoyStatus]+f[envoyBackend] == "" {
 		return entry{}, errOther
-	case f[envoyStart] == "" || f[envoyTook] == "" || f[envoyStatus] == "" || f[envoyBackend] == "" || f[envoyPeer]+f[envoyClient] == "" || istio && f[envoyCluster] == "":
+	}
+	// Under omit_empty_values a member is missing where it would be null.
+	if p.hasHosts = p.hasHosts || f[envoyBackend] != ""; f[envoyBackend] == "" && (p.hasHosts || f.has("UH")) {
+		f[envoyBackend], f[envoyOwn], f[envoyCluster] = none, cmp.Or(f[envoyOwn], none), cmp.Or(f[envoyCluster], none)
+	}
+	if f[envoyProtocol]+f[envoyMethod] == "" && f[envoyStatus] == "0" && f[envoyFlags] != "" && !f.has("DC", "DR", "DPE", "SI") {
+		f[envoyProtocol] = none
+	}
+	if f[envoyStart] == "" || f[envoyTook] == "" || f[envoyStatus] == "" || f[envoyBackend] == "" || f[envoyPeer]+f[envoyClient] == "" || istio && f[envoyCluster] == "" {
 		return entry{}, p.lacks("start_time, duration, response_code, upstream_host, upstream_cluster or downstream_direct_remote_address")
 	}
 	return p.envoy(&f, istio)
 }
 
-// istioText reads Istio's default format. Its middle has changed between releases, and its ends have not:
-//
-//	[START] "METHOD PATH PROTOCOL" STATUS FLAGS … BYTES BYTES DURATION TIME "FORWARDED" … "AUTHORITY" "BACKEND" CLUSTER OWN CALLED CLIENT SERVER ROUTE
+// istioText reads Istio's default format, the marked field, or the one before the other.
 func (p *Parser) istioText(line string) (entry, error) {
-	var f envoyLine
-	if f.readMarked(line) == nil {
+	var f, marked envoyLine
+	if marked.readMarked(line) != nil {
+		if !f.readDefault(line) {
+			return entry{}, errOther
+		}
 		return p.envoy(&f, true)
 	}
+	if head, _ := cutLast(line, " "+marker); f.readDefault(head) {
+		copy(marked[envoyForwarded:], f[envoyForwarded:])
+	}
+	return p.envoy(&marked, true)
+}
+
+// readDefault reports whether a line has Istio's default format. Its middle has changed between releases, and its ends have not. A route's name may have spaces:
+//
+//	[START] "METHOD PATH PROTOCOL" STATUS FLAGS … BYTES BYTES DURATION TIME "FORWARDED" … "AUTHORITY" "BACKEND" CLUSTER OWN CALLED CLIENT SERVER ROUTE
+func (f *envoyLine) readDefault(line string) bool {
 	head, tail := cutLast(line, `" `)
-	var last [6]string
-	tail = cutWords(tail, last[:])
+	var last [5]string
+	cutWords(tail, last[:])
 	f[envoyCluster], f[envoyOwn], f[envoyCalled], f[envoyClient], f[envoyServerName] = last[0], last[1], last[2], last[3], last[4]
 	quoted, backend := cutLast(head, `"`)
 	_, f[envoyAuthority] = cutLast(strings.TrimSuffix(quoted, `" `), `"`)
@@ -121,50 +141,16 @@ func (p *Parser) istioText(line string) (entry, error) {
 	f[envoyDetails], _, _ = strings.Cut(rest, " ")
 	for before := [4]string{}; rest != "" && f[envoyTook] == ""; {
 		if rest[0] == '"' && isDigits(before[0]) && isDigits(before[1]) && isDigits(before[2]) {
-			f[envoySent], f[envoyTook] = before[1], before[2]
+			f[envoySent], f[envoyTook], f[envoyWaited] = before[1], before[2], before[3]
 			f[envoyForwarded], _, _ = strings.Cut(rest[1:], `"`)
 		}
 		copy(before[:], before[1:])
 		rest = cutWords(rest, before[3:])
 	}
-	if !strings.HasPrefix(line, "[") || f[envoyTook] == "" || last[4] == "" || tail != "" {
-		return entry{}, errOther
-	}
-	return p.envoy(&f, true)
+	return strings.HasPrefix(line, "[") && f[envoyTook] != "" && last[4] != ""
 }
 
 func isDigits(text string) bool { return text != "" && strings.Trim(text, "0123456789") == "" }
-
-// has reports whether the line has any of some response flags.
-func (f *envoyLine) has(flags ...string) bool {
-	for flag := range strings.SplitSeq(f[envoyFlags], ",") {
-		if slices.Contains(flags, flag) {
-			return true
-		}
-	}
-	return false
-}
-
-// timedOutUnanswered reports whether Envoy ended a stream at max_stream_duration with no reply, for which it sets no flag. A long one that has had replies ends so by design.
-func (f *envoyLine) timedOutUnanswered() bool {
-	return f[envoyDetails] == "max_duration_timeout" && f[envoySent] == "0"
-}
-
-// outcome goes by the response flags, since Envoy answers a failed gRPC call with 200, and a reply may break off after its status.
-func (f *envoyLine) outcome(status int64) int64 {
-	switch {
-	case f.has("RL"):
-		return http.StatusTooManyRequests
-	case f.has("DPE") && status == noReply:
-		return http.StatusBadRequest
-	case f.has("DC", "DR") && status == noReply:
-		return abandoned(f[envoyBackend] != none || f[envoyCluster] != none)
-	case f.has("UH", "UF", "UO", "URX", "NC", "UT", "LR", "UR", "UC", "UPE", "UMSDR", "DF", "DO", "UDO", "OM", "NFCF", "RLSE", "FI"),
-		isGRPCFault(f[envoyGRPC]), isGRPCFault(f[envoyGRPCTrailer]), f.timedOutUnanswered():
-		return broken(status)
-	}
-	return status
-}
 
 // envoyAddress is optional for a field that may name a listener inside Envoy. Ambient mode's tunnels have the real address after that name.
 func (r *reader) envoyAddress(text string) netip.AddrPort {
@@ -185,7 +171,7 @@ func (p *Parser) envoy(f *envoyLine, istio bool) (entry, error) {
 	}
 	var r reader
 	e := entry{
-		took: r.milliseconds(f[envoyTook]), precision: 2 * time.Millisecond, status: f.outcome(r.number(f[envoyStatus])), upstream: f[envoyCluster],
+		took: r.milliseconds(f[envoyTook]), precision: 2 * time.Millisecond, status: r.number(f[envoyStatus]), upstream: f.upstream(),
 		client: r.envoyAddress(cmp.Or(f[envoyPeer], f[envoyClient])), middlebox: r.envoyAddress(f[envoyCalled]), backend: r.envoyAddress(f[envoyBackend]),
 	}
 	e.end, e.unanswered = r.time(time.RFC3339Nano, f[envoyStart]).Add(e.took), f.has("UF", "UC", "UR", "UO")
@@ -193,7 +179,7 @@ func (p *Parser) envoy(f *envoyLine, istio bool) (entry, error) {
 	if r.err != nil {
 		return e, r.err
 	}
-	if istio {
+	if e.takeFlags(f); istio {
 		if err := p.placeInMesh(&e, f, own); err != nil {
 			return e, err
 		}

@@ -131,6 +131,10 @@ func members(object string, names map[string]int, values []string) error {
 				values[i] = cmp.Or(value.Str, none)
 			case gjson.Null:
 				values[i] = none
+			case gjson.Number: // Some releases of Envoy write each as a float.
+				if values[i] = strings.TrimSuffix(value.Raw, ".0"); strings.ContainsAny(value.Raw, "eE") {
+					values[i] = strconv.FormatFloat(value.Num, 'f', -1, 64)
+				}
 			default:
 				values[i] = value.Raw
 			}

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"net/netip"
-	"slices"
-	"strconv"
 	"strings"
 	"time"
 )
@@ -60,75 +58,6 @@ func (p *Parser) nginxText(line string) (entry, error) {
 	return fromNetwork(e, r.err)
 }
 
-// redirect parts the groups of attempts in nginx's lists. An error page or X-Accel-Redirect starts a new one.
-const redirect = " : "
-
-// takeAttempts finds the backend in $upstream_addr, with the help of $upstream_status if that is not empty.
-func (e *entry) takeAttempts(servers, statuses string) {
-	_, group := cutLast(servers, redirect)
-	_, ends := cutLast(statuses, redirect)
-	switch {
-	case e.status == clientClosed || e.status == noReply:
-		e.status = abandoned(servers != none)
-	case e.status >= http.StatusBadRequest:
-		groups := strings.Split(servers, redirect)
-		switch i := culprit(e.status, statuses, len(groups)); {
-		case i < 0:
-			group, e.upstream = "", none
-		case i < len(groups)-1:
-			// The line names only the last group's upstream. One with no live server has its name in their place.
-			if group, ends = groups[i], ""; strings.Count(statuses, redirect) == len(groups)-1 {
-				ends = strings.Split(statuses, redirect)[i]
-			}
-			if _, e.upstream = cutLast(group, " "); strings.Contains(e.upstream, ":") {
-				e.upstream = none
-			}
-		}
-	}
-	e.takeEnds(ends)
-	for group != "" && !e.backend.IsValid() {
-		var attempt string
-		group, attempt = cutLast(group, ", ")
-		if a, ok := parseAddress(attempt); ok && a.Port() != 0 && !placeholders.Contains(a.Addr()) {
-			e.backend = a
-		}
-	}
-}
-
-// takeEnds takes the statuses of the backend's attempts. A request is a good one only if its backend's own status was, whatever an error page or a cache then gave the client.
-func (e *entry) takeEnds(statuses string) {
-	e.covered = e.covered || endsUnanswered(statuses)
-	_, last := cutLast(statuses, ", ")
-	isAnswered := e.status >= http.StatusOK && e.status < http.StatusInternalServerError && e.status != clientClosed
-	if own, err := strconv.ParseInt(last, 10, 64); err == nil && own/100 == 5 && isAnswered {
-		e.status = own
-	}
-}
-
-// endsUnanswered reports whether the last of some attempts has the status of one that got no reply.
-func endsUnanswered(statuses string) bool {
-	return strings.HasSuffix(statuses, "502") || strings.HasSuffix(statuses, "504")
-}
-
-// placeholders has the address that ingress-nginx tries when its balancer has chosen no server.
-var placeholders = netip.MustParsePrefix("0.0.0.0/8")
-
-// culprit returns the group of attempts that made a status of 400 or more. Those after it only made the error page.
-// It returns -1 if all succeeded, so that the error was nginx's own.
-func culprit(status int64, statuses string, groups int) int {
-	ends := strings.Split(statuses, redirect)
-	if len(ends) != groups || statuses == "" {
-		return 0
-	}
-	for i := range ends {
-		_, ends[i] = cutLast(ends[i], ", ")
-	}
-	if i := slices.IndexFunc(ends, func(end string) bool { return end != "" && int64(end[0]-'0') == status/100 }); i >= 0 {
-		return i
-	}
-	return slices.IndexFunc(ends, func(end string) bool { return end < "100" || end >= "400" })
-}
-
 // takeMark takes the verdict of limit_req or limit_conn, a gRPC status, or the connection.
 func (e *entry) takeMark(mark string) {
 	switch {
@@ -139,6 +68,11 @@ func (e *entry) takeMark(mark string) {
 	case isGRPCFault(mark):
 		e.status = broken(e.status)
 	}
+}
+
+// isSubrequest reports whether nginx made a request itself, which log_subrequest logs. No client's that is passed on is empty.
+func isSubrequest(length, servers string, status int64) bool {
+	return length == "0" && (servers != none || isGateways(status))
 }
 
 // cutList returns the list at the start of some text. Its items are parted by ", " and " : ", so it ends at a space that has neither beside it.
@@ -178,16 +112,18 @@ func (p *Parser) ingressNginx(line string) (entry, error) {
 	client, _, _ := strings.Cut(line, " ")
 	_, stamp := cutLast(strings.TrimSuffix(quoted[0], "] "), "[")
 	status, _, _ := strings.Cut(strings.TrimPrefix(quoted[2], " "), " ")
-	_, took := cutLast(figures, " ")
+	length, took, _ := strings.Cut(figures[1:], " ")
 	e := entry{took: r.seconds(took), client: r.optional(client), status: r.number(status), upstream: upstream}
 	servers, statuses := lists[0], lists[3]
+	if isSubrequest(length, servers, e.status) {
+		return entry{}, subrequest
+	}
 	// Its error pages come from upstreams of these names, so the one server of any other line made the status.
 	if isPage := upstream == "upstream-default-backend" || strings.HasPrefix(upstream, "custom-default-backend-"); isPage && e.status >= http.StatusInternalServerError {
 		if e.upstream = none; !strings.Contains(servers, redirect) {
 			servers = none
 		}
-	} else if !strings.Contains(servers, redirect) {
-		e.takeEnds(statuses)
+	} else if e.status >= http.StatusBadRequest && !strings.Contains(servers, redirect) && !groupsOf(nil, servers, statuses)[0].failed() {
 		statuses = ""
 	}
 	e.takeAttempts(servers, statuses)
@@ -221,6 +157,7 @@ const (
 	nginxBackends
 	nginxStatuses
 	nginxConnection
+	nginxLength
 	nginxMarks
 	nginxFields = nginxMarks + 4
 )
@@ -229,7 +166,7 @@ var nginxNames = map[string]int{
 	"msec": nginxMsec, "time_iso8601": nginxISO, "time_local": nginxLocal, "request_time": nginxTook,
 	"realip_remote_addr": nginxPeer, "remote_addr": nginxClient, "server_addr": nginxOwn, "server_port": nginxPort, "status": nginxStatus,
 	"proxy_upstream_name": nginxUpstream, "proxy_host": nginxUpstream, "upstream_addr": nginxBackends, "upstream_status": nginxStatuses, "connection": nginxConnection,
-	"limit_req_status": nginxMarks, "limit_conn_status": nginxMarks + 1, "upstream_http_grpc_status": nginxMarks + 2, "upstream_trailer_grpc_status": nginxMarks + 3,
+	"request_length": nginxLength, "limit_req_status": nginxMarks, "limit_conn_status": nginxMarks + 1, "upstream_http_grpc_status": nginxMarks + 2, "upstream_trailer_grpc_status": nginxMarks + 3,
 }
 
 // nginxObject reads JSON whose members are named after nginx's variables.
@@ -259,6 +196,9 @@ func (p *Parser) nginxObject(line string) (e entry, err error) {
 	e = entry{
 		took: r.seconds(f[nginxTook]), client: r.optional(client), status: r.number(f[nginxStatus]),
 		middlebox: r.withPort(r.optional(f[nginxOwn]), f[nginxPort]), upstream: f[nginxUpstream],
+	}
+	if isSubrequest(f[nginxLength], f[nginxBackends], e.status) {
+		return e, subrequest
 	}
 	if forwarded, ok := parseAddress(f[nginxClient]); ok {
 		e.forwarded = forwarded.Addr()

@@ -13,7 +13,7 @@ import (
 
 var names = map[string]string{
 	"10.1.0.11": "web", "10.1.0.13": "batch", "10.1.0.2": "ingress", "10.1.0.21": "checkout", "10.96.0.21": "checkout's Service",
-	"10.1.0.24": "pages", "10.1.0.25": "files", "10.1.0.30": "mail", "203.0.113.9": "outside", "198.51.100.10": "balancer",
+	"10.1.0.24": "pages", "10.1.0.25": "files", "10.1.0.30": "mail", "::": "nobody", "203.0.113.9": "outside", "198.51.100.10": "balancer",
 }
 
 // tell returns what became of the last of some lines, in names.
@@ -39,14 +39,17 @@ func tell(format Format, lines []string) string {
 		way = append(way, name(r.Backend))
 	}
 	told := strings.Join(way, " > ")
+	for _, before := range p.Earlier {
+		told += " after " + name(before.Backend)
+	}
 	if wire.IsError(r.Status) {
 		told += " failed"
-		upstreams := []string{"pool", "shop-checkout-9000", "shop@file", "pages", "upstream-default-backend"}
+		upstreams := []string{"pool", "shop-checkout-9000", "shop@file", "shop@kubernetesgateway", "pages", "upstream-default-backend", "httproute/shop/cart/rule/0"}
 		if i := slices.IndexFunc(upstreams, func(u string) bool { return wire.UpstreamID([]byte(u)) == r.Upstream }); i >= 0 {
 			told += " for " + upstreams[i]
 		}
 	}
-	if r.Interrupted && format == "nginx" {
+	if r.Interrupted {
 		told += " interrupted"
 	}
 	return told
@@ -124,9 +127,31 @@ func TestNginxBlamesTheServerThatMadeTheStatus(t *testing.T) {
 		when("a page, and no statuses", "web > ingress > checkout failed", marked("500 pages 10.1.0.21:9000 : 10.1.0.24:8080")),
 		when("no live server, and a page", "web > ingress failed for pool", marked("502 pages pool : 10.1.0.24:8080 | 502 : 200 | - - - -")),
 		when("a page for nginx's own error", "web > ingress failed", marked("503 pages 10.1.0.24:8080 | 200 | - - - -")),
-		when("a redirect that fails", "web > ingress > files failed for pool", marked("502 pool 10.1.0.21:9000 : 10.1.0.25:80 | 200 : 502 | - - - -")),
-		when("a fallback that fails", "web > ingress > files failed for pool", marked("502 pool 10.1.0.21:9000 : 10.1.0.25:80 | 404 : 502 | - - - -")),
-		when("a fallback that serves", "web > ingress > files", marked("200 pool 10.1.0.21:9000 : 10.1.0.25:80 | 502 : 200 | - - - -")),
+		when("a redirect that fails", "web > ingress > files after checkout failed for pool", marked("502 pool 10.1.0.21:9000 : 10.1.0.25:80 | 200 : 502 | - - - -")),
+		when("a fallback that fails", "web > ingress > files after checkout failed for pool", marked("502 pool 10.1.0.21:9000 : 10.1.0.25:80 | 404 : 502 | - - - -")),
+		when("a redirect that serves", "web > ingress > files after checkout", ingress(200, checkout, "10.1.0.21:9000 : 10.1.0.25:80", "200 : 200")),
+		when("a redirect that the client leaves", "web > ingress > files after checkout failed for pool", marked("499 pool 10.1.0.21:9000 : 10.1.0.25:80 | 200 : - | - - - -")),
+		when("a fallback after 404", "web > ingress > files after checkout", marked("200 pool 10.1.0.21:9000 : 10.1.0.25:80 | 404 : 200 | - - - -")),
+		when("a page that is missing", "web > ingress > checkout failed", marked("404 pages 10.1.0.21:9000 : 10.1.0.24:80 | 502 : 404 | - - - -")),
+		when("no live server, and a file for a page", "web > ingress failed for pool", marked("502 - pool | 502 | - - - -")),
+		when("no live server, and a page of 200", "web > ingress failed for pool", marked("200 - pool | 502 | - - - -")),
+		when("no live server in ingress-nginx", "web > ingress failed for "+checkout, ingress(502, checkout, "upstream_balancer", "502")),
+		when("no endpoints", "web > ingress failed for "+checkout, ingress(503, checkout, "-", "-")),
+		when("a name that does not resolve", "web > ingress failed for pool", marked("502 pool - | - | - - - -")),
+		when("no connection left", "web > ingress failed", marked("500 pool  | - | - - - -")),
+		when("no connection left, and a page", "web > ingress failed", marked("500 pages  : 10.1.0.24:80 | - : 200 | - - - -")),
+		when("a dead auth service", "web > ingress failed", ingress(500, checkout, "-", "-")),
+		when("an unknown version of HTTP", "web > ingress", marked("505 - - | - | - - - -")),
+		when("an unknown transfer encoding", "web > ingress", marked("501 - - | - | - - - -")),
+		when("a backend's 501", "web > ingress > checkout failed for pool", marked("501 pool 10.1.0.21:9000 | 501 | - - - -")),
+		when("an upload that is broken off", "web > ingress > checkout", marked("400 pool 10.1.0.21:9000 | - | - - - -")),
+		when("a mirror", leftOut(subrequest), strings.Replace(ingress(502, "-", "10.1.0.25:80", "502"), " 81 ", " 0 ", 1)),
+		when("a mirror in JSON", leftOut(subrequest), object(`"remote_addr":"10.1.0.11","upstream_addr":"10.1.0.25:80","request_length":0`)),
+		when("an empty request", "web > ingress", strings.Replace(ingress(400, "", "-", "-"), " 81 ", " 0 ", 1)),
+		when("SSL passthrough", "nobody > ingress > checkout", strings.Replace(whole, "10.1.0.11", "127.0.0.1", 1)),
+		when("SSL passthrough to a loopback port", "nobody > ingress > checkout", strings.Replace(onNine, "10.1.0.11 10.1.0.2", "::1 ::1", 1)),
+		when("a sidecar in front", "nobody > ingress > checkout", strings.Replace(whole, "10.1.0.11", "127.0.0.6", 1)),
+		when("a fallback that serves", "web > ingress > checkout failed", marked("200 pool 10.1.0.21:9000 : 10.1.0.25:80 | 502 : 200 | - - - -")),
 		when("a limit on connections", "web > ingress", marked("503 - - | - | - REJECTED - -")),
 		when("a limit that is only tried", "web > ingress > checkout failed for pool", marked("503 pool 10.1.0.21:9000 | 503 | REJECTED_DRY_RUN - - -")),
 		when("gRPC's Internal", "web > ingress > checkout failed", marked("200 - 10.1.0.21:9000 | 200 | - - - 13")),
@@ -137,6 +162,24 @@ func TestNginxBlamesTheServerThatMadeTheStatus(t *testing.T) {
 		when("an empty client", "lacks", object(`"remote_addr":"","upstream_addr":"10.1.0.21:9000"`)),
 		when("an empty peer", "web > ingress > checkout failed", object(`"realip_remote_addr":"","remote_addr":"10.1.0.11","upstream_addr":"10.1.0.21:9000"`)),
 		when("a Unix socket", leftOut(unixClient), object(`"remote_addr":"unix:","upstream_addr":"10.1.0.21:9000"`)))
+}
+
+func TestAnUpstreamWithNoLiveServerIsTiedToTheOnesThatHaveJustFailed(t *testing.T) {
+	line := func(second int, attempts string) string {
+		return fmt.Sprintf(`leasemap="%d.100 0.002 10.1.0.11 10.1.0.2 80 502 - %s | - - - -"`, 1799496000+second, attempts)
+	}
+	checkout, files, dead := line(0, "10.1.0.20:9000, 10.1.0.21:9000 | 502, 502"), line(0, "10.1.0.26:80, 10.1.0.25:80 | 502, 502"), line(1, "pool | 502")
+	const tied, untied = "web > ingress > checkout failed for pool", "web > ingress failed for pool"
+	check(t, "nginx",
+		when("the first line", tied, checkout, dead),
+		when("the last server", tied, line(0, "10.1.0.21:9000, pool | 502, 502")),
+		when("a later line", untied, checkout, dead, files, dead),
+		when("after the last server", untied, line(0, "10.1.0.21:9000, pool | 502, 502"), files, dead),
+		when("two upstreams in turn", tied, files, line(0, "other | 502"), checkout, dead),
+		when("two at once", untied, files, checkout, dead),
+		when("a failure long ago", untied, checkout, line(61, "pool | 502")),
+		when("a server that has answered since", untied, checkout, strings.ReplaceAll(line(0, "10.1.0.20:9000 | 502"), "502", "200"), dead),
+		when("another upstream's servers", untied, strings.Replace(checkout, " - ", " other ", 1), dead))
 }
 
 func TestNginxsErrorLogGivesNoRequestAndLosesNone(t *testing.T) {
@@ -158,17 +201,41 @@ func TestNginxsErrorLogGivesNoRequestAndLosesNone(t *testing.T) {
 		when("an agent that is like an error", counted, `10.1.0.11 "x, client: 10.1.0.11, server: Server a is UP" `+request))
 }
 
+// How a request of web's for the upstream pool may end, if its line has checkout or no server.
+const (
+	good, noError                  = "web > ingress > checkout", "web > ingress"
+	backends, upstreams, proxysOwn = good + " failed for pool", noError + " failed for pool", noError + " failed"
+)
+
+// Each state is one that HAProxy's manual lists, with the statuses that it may have. Those with no server begin with a minus.
 func TestHAProxyGoesByTheTerminationState(t *testing.T) {
-	for outcome, failed := range map[string]bool{
-		"200 ----": false, "200 SD--": true, "200 sD--": true, "200 DD--": true, "200 CD--": false, "200 cD--": false, "200 CL--": false,
-		"101 sD--": false, "101 SD--": false, "400 CH--": true, "-1 CH--": true, "503 CC--": true, "503 sQ--": true, "503 SC--": true,
-		"-1 CR--": false, "400 CR--": false, "408 cR--": false, "-1 cH--": false, "500 PT--": false, "500 CT--": false,
-		"403 PR--": false, "503 PR--": false, "500 PR--": true, "502 PH--": true, "503 LR--": true, "500 --VN": true,
-	} {
+	line := func(outcome, timers, request string) string {
+		outcome, lacksServer := strings.CutPrefix(outcome, "- ")
 		status, state, _ := strings.Cut(outcome, " ")
-		line := `203.0.113.9:5555 [09/Jan/2027:20:35:28.555] fe pool/a 0/0/0/0/0 %s 121 - - %s 1/1/0/0/0 0/0 leasemap="1799526928.555 0 0 203.0.113.9 198.51.100.10 443 %[1]s 10.1.0.21 9000 pool" "GET / HTTP/1.1"`
-		check(t, "haproxy", when(outcome, "outside > ingress > checkout"+map[bool]string{true: " failed for pool"}[failed], fmt.Sprintf(line, status, state)))
+		name, server := "a", "10.1.0.21 9000"
+		if lacksServer {
+			name, server = "<NOSRV>", "- -"
+		}
+		return fmt.Sprintf(`10.1.0.11:5555 [09/Jan/2027:20:35:28.555] fe pool/%s %s %s 121 - - %s 1/1/0/0/0 0/0 leasemap="1799526928.555 0 0 10.1.0.11 198.51.100.10 443 %[3]s %[5]s pool" %q`,
+			name, timers, status, state, server, request)
 	}
+	for want, outcomes := range map[string][]string{
+		good: {"200 ----", "200 CD--", "200 cD--", "200 CL--", "200 cL--", "101 sD--", "101 SD--", "-1 cH--", "408 cH--", "-1 cD--", "500 PT--", "500 CT--",
+			"400 PH--", "-1 PD--", "200 PR--", "302 LC--", "302 LH--", "200 KD--", "200 UD--"},
+		noError: {"- -1 CR--", "- 400 CR--", "- 408 cR--", "- 500 PT--", "- 400 PR--", "- 403 PR--", "- 503 PR--", "- -1 PR--", "- 0 PR--", "- 302 LR--"},
+		backends: {"500 --VN", "200 SD--", "200 sD--", "200 SL--", "200 DD--", "-1 DH--", "400 CH--", "-1 CH--", "-1 CD--", "503 CC--", "503 CQ--", "503 sQ--",
+			"503 SC--", "503 sC--", "502 SH--", "504 sH--", "502 PH--", "200 PD--", "503 LH--"},
+		upstreams: {"- 503 SC--", "- 503 sQ--", "- 503 CQ--"},
+		proxysOwn: {"- 500 PR--", "- 503 LR--", "503 PC--", "500 PH--", "503 RC--", "- 500 RR--", "200 RD--", "500 IH--", "200 ID--", "-1 KH--", "503 KC--", "-1 UH--"},
+	} {
+		for _, outcome := range outcomes {
+			check(t, "haproxy", when(outcome, want, line(outcome, "0/0/0/0/0", "GET / HTTP/1.1")))
+		}
+	}
+	check(t, "haproxy",
+		when("an upload that is broken off", good, line("-1 CD--", "0/0/0/-1/200", "POST /upload HTTP/1.1")),
+		when("a gRPC call that is cancelled", backends, line("-1 CD--", "0/0/0/-1/200", "POST http://shop/Pay HTTP/2.0")),
+		when("a host that is not served", noError, line("- 503 SC--", "-1/-1/-1/-1/0", "GET / HTTP/1.1")))
 }
 
 func TestTraefikBlamesOnlyARoutersOwnService(t *testing.T) {
@@ -178,6 +245,11 @@ func TestTraefikBlamesOnlyARoutersOwnService(t *testing.T) {
 	}
 	const blamed, unknown = "web > ingress > checkout failed for shop@file", "web > ingress failed for shop@file"
 	good := line(200, 9, "checkout@file", "10.1.0.21:9000")
+	serverless := func(status, size int) string {
+		return strings.Replace(line(status, size, "", ""), `,"ServiceName":"","ServiceAddr":""`, "", 1)
+	}
+	with := func(line, members string) string { return strings.Replace(line, "{", "{"+members+",", 1) }
+	left := line(499, 21, "checkout@file", "10.1.0.21:9000")
 	check(t, "traefik",
 		when("an error page", unknown, line(500, 9, "pages@file", "10.1.0.24:8080")),
 		when("pages among good replies", unknown, good, line(404, 9, "pages@file", "10.1.0.24:8080"), line(500, 9, "pages@file", "10.1.0.24:8080")),
@@ -186,6 +258,15 @@ func TestTraefikBlamesOnlyARoutersOwnService(t *testing.T) {
 		when("Traefik's own words", blamed, line(502, len("Bad Gateway"), "checkout@file", "10.1.0.21:9000")),
 		when("a client that gave up", blamed, line(499, 21, "checkout@file", "10.1.0.21:9000")),
 		when("a WebSocket", "web > ingress > checkout", line(0, 0, "checkout@file", "10.1.0.21:9000")),
+		when("a balancer with no server", unknown, serverless(503, 20)),
+		when("a circuit breaker", unknown, serverless(503, 19)),
+		when("no endpoints in the Gateway API", noError+" failed for shop@kubernetesgateway", strings.Replace(serverless(500, 0), "@file", "@kubernetesgateway", 1)),
+		when("a dead auth service", proxysOwn, serverless(500, 0)),
+		when("an auth service's own 503", proxysOwn, serverless(503, 80)),
+		when("an upload that is broken off", "web > ingress > checkout", with(left, `"RequestContentSize":3,"request_Content-Length":"1000"`)),
+		when("a client that gave up after its upload", blamed, with(left, `"RequestContentSize":3,"request_Content-Length":"3"`)),
+		when("a client that gave up on a dial", blamed, with(left, `"RequestContentSize":0,"request_Content-Length":"3"`)),
+		when("a buffered reply that broke off", "web > ingress > checkout interrupted", with(line(0, 0, "checkout@file", "10.1.0.21:9000"), `"OriginStatus":0,"OriginDuration":0`)),
 		when("a server by name", "web > ingress failed", line(502, 11, "shop@file", "payments.example:443")))
 }
 
@@ -210,24 +291,55 @@ func (l meshLine) String() string {
 		cmp.Or(l.client, "10.1.0.11:52000"), cmp.Or(l.server, none))
 }
 
+// Outcomes are as for HAProxy.
 func TestEnvoyGoesByTheResponseFlags(t *testing.T) {
-	for outcome, failed := range map[string]bool{
-		"200 -": false, "200 UF": true, "200 UH": true, "200 UT": true, "200 UO": true, "200 URX,UF": true, "200 UR": true, "200 UC": true, "200 UMSDR": true,
-		"200 DC": false, "200 DR": false, "200 SI": false, "200 DI": false, "200 RL": false, "503 RL": false, "500 RLSE": true, "403 UAEX": false,
-		"101 UC": false, "0 DC": true, "0 DR": true, "0 DPE": false, "404 NR": false, "409 URX": false, "500 -": true,
+	tried := map[string]bool{}
+	for want, outcomes := range map[string][]string{
+		good:      {"200 -", "200 DC", "200 DR", "200 SI", "408 SI", "200 DI", "200 DT", "101 UC", "0 DPE", "409 URX", "200 RL", "503 RL"},
+		noError:   {"- 429 RL", "- 503 RL", "- 403 UAEX", "- 501 DPE", "- 400 IH", "- 404 NR", "- 200 RFCF", "- 301 -"},
+		backends:  {"500 -", "200 UF", "200 UT", "200 URX,UF", "200 UR", "200 UC", "200 UMSDR", "503 LR", "502 UPE", "504 SI", "0 DC", "0 DR", "503 DI,UF"},
+		upstreams: {"- 200 UH", "- 200 UO", "- 503 NC", "- 503 NR", "- 503 DF", "- 503 DO", "- 503 UDO", "- 504 UT", "- 0 DC", "- 503 Unknown"},
+		proxysOwn: {"- 500 RLSE", "- 200 RLSE", "- 503 UAEX", "- 503 OM", "0 OM", "- 500 NFCF", "- 503 FI", "- 503 DI,FI", "- 503 LH", "0 DT", "- 500 -", "- 500 DI"},
 	} {
-		status, flags, _ := strings.Cut(outcome, " ")
-		const ends = "10.1.0.11:5 198.51.100.10:443 10.1.0.2:6 10.1.0.21:9000 pool"
-		want := "web > ingress > checkout" + map[bool]string{true: " failed for pool"}[failed]
-		check(t, "envoy",
-			when(outcome, want, fmt.Sprintf(`leasemap="2027-01-09T12:00:01.100Z 4 HTTP/2 %s %s | %s - -"`, status, ends, flags)),
-			when(outcome, want, fmt.Sprintf(`[2027-01-09T12:00:01.100Z] "POST /Pay HTTP/2" %s 0 0 4 leasemap="2027-01-09T12:00:01.100Z 4 HTTP/2 %s %s"`, outcome, status, ends)),
-			when(outcome, want, fmt.Sprintf(`{"start_time":"2027-01-09T12:00:01.100Z","duration":4,"response_code":%s,"response_flags":%q,"upstream_cluster":"pool",`+
-				`"upstream_host":"10.1.0.21:9000","downstream_remote_address":"10.1.0.11:5"}`, status, flags)))
-		if got := tell("istio", []string{meshLine{outcome: outcome}.String()}); strings.HasSuffix(got, "failed") != failed {
-			t.Errorf("in Istio's format, %s gives %q", outcome, got)
+		for _, outcome := range outcomes {
+			outcome, lacksServer := strings.CutPrefix(outcome, "- ")
+			status, flags, _ := strings.Cut(outcome, " ")
+			backend := map[bool]string{false: "10.1.0.21:9000", true: none}[lacksServer]
+			ends := "10.1.0.11:5 198.51.100.10:443 10.1.0.2:6 " + backend + " pool"
+			check(t, "envoy",
+				when(outcome, want, fmt.Sprintf(`leasemap="2027-01-09T12:00:01.100Z 4 HTTP/2 %s %s | %s - -"`, status, ends, flags)),
+				when(outcome, want, fmt.Sprintf(`[2027-01-09T12:00:01.100Z] "POST /Pay HTTP/2" %s 0 0 4 leasemap="2027-01-09T12:00:01.100Z 4 HTTP/2 %s %s"`, outcome, status, ends)),
+				when(outcome, want, fmt.Sprintf(`{"start_time":"2027-01-09T12:00:01.100Z","duration":4,"method":"POST","response_code":%s,"response_flags":%q,"upstream_cluster":"pool",`+
+					`"upstream_host":%q,"downstream_remote_address":"10.1.0.11:5"}`, status, flags, backend)))
+			if got := tell("istio", []string{meshLine{outcome: outcome, backend: backend}.String()}); strings.HasSuffix(got, "failed") != strings.Contains(want, "failed") {
+				t.Errorf("in Istio's format, %s gives %q", outcome, got)
+			}
+			tried[flags] = true
 		}
 	}
+	for flag := range responseFlags {
+		if !tried[flag] {
+			t.Errorf("no line has %s", flag)
+		}
+	}
+	object := func(members string) string {
+		return `{"start_time":"2027-01-09T12:00:01.100Z","duration":4.0,"downstream_remote_address":"10.1.0.11:5",` + members + `}`
+	}
+	const direct, called = `"response_flags":"-","response_code_details":"direct_response","upstream_host":null,"upstream_cluster":null,`, `"upstream_cluster":"pool","upstream_host":"10.1.0.21:9000",`
+	const idle = called + `"response_code":200,"response_flags":"SI","response_code_details":"stream_idle_timeout","bytes_sent":0.0`
+	check(t, "envoy",
+		when("numbers as floats", backends, object(called+`"response_code":5.03e2`)),
+		when("no endpoints in Envoy Gateway", noError+" failed for httproute/shop/cart/rule/0", object(direct+`"response_code":500,"route_name":"httproute/shop/cart/rule/0/match/0/*"`)),
+		when("no endpoints for gRPC", noError+" failed", object(direct+`"response_code":200,"route_name":"grpcroute/shop/cart/rule/0/match/0/*"`)),
+		when("a direct response", noError, object(direct+`"response_code":200,"route_name":"httproute/shop/cart/rule/0/match/0/*"`)),
+		when("a filter that fails on a reply", proxysOwn, object(called+`"response_code":500,"response_flags":"-","response_code_details":"ext_proc_error_gRPC_error_14"`)),
+		when("a gRPC call that is never answered", backends, object(idle)),
+		when("a stream that is idle after its headers", good, object(idle+`,"upstream_service_time":"3"`)),
+		when("a connection with no empty values", leftOut(connection), object(called+`"response_code":0,"response_flags":"-"`)),
+		when("a client that left, in a format with no protocol", backends, object(called+`"response_code":0,"response_flags":"DC"`)),
+		when("no backend, with no empty values", upstreams, object(`"upstream_cluster":"pool","response_code":503,"response_flags":"UH"`)),
+		when("no route, with no empty values", noError, object(called+`"response_code":200`), object(`"response_code":404,"response_flags":"NR"`)),
+		when("a format with no backend", "lacks", object(`"response_code":404,"response_flags":"NR"`)))
 	check(t, "envoy", when("the backend's own gRPC error", "web > ingress > checkout failed",
 		`leasemap="2027-01-09T12:00:01.100Z 4 HTTP/2 200 10.1.0.11:5 10.1.0.2:443 10.1.0.2:6 10.1.0.21:9000 c | - - 14"`))
 }
@@ -246,6 +358,7 @@ func TestIstiosLinesAreReadByTheProxyThatWroteThem(t *testing.T) {
 	}
 	inbound := meshLine{cluster: "inbound|9000||", own: "127.0.0.6:4", called: "10.1.0.11:9000", client: "10.1.0.13:5"}
 	twin, forwarded := inbound, meshLine{outcome: "503 UH", forwarded: "203.0.113.9", backend: none, own: none, client: "203.0.113.9:0"}
+	nested := meshLine{client: "10.0.2.2:5"}
 	twin.server = "outbound_.9000_._.web.shop.svc.cluster.local"
 	check(t, "istio",
 		mesh("a good call", "web > checkout", meshLine{}),
@@ -261,6 +374,15 @@ func TestIstiosLinesAreReadByTheProxyThatWroteThem(t *testing.T) {
 		mesh("a gateway's tunnel", "web > ingress > checkout", meshLine{backend: tunnel, own: internal, called: "10.1.0.2:8080"}),
 		mesh("another gateway's tunnel", "web > 10.1.0.5 > checkout", meshLine{forwarded: "203.0.113.9,10.1.0.11", backend: tunnel, own: internal, called: "10.1.0.5:8080"}),
 		mesh("the PROXY protocol", "outside > ingress > checkout", meshLine{own: "10.1.0.2:4", called: "198.51.100.10:443", client: "203.0.113.9:5"}),
+		mesh("the PROXY protocol at another gateway", "outside > 10.1.0.5 > checkout", meshLine{forwarded: "203.0.113.9", own: "10.1.0.5:4", called: "198.51.100.10:443", client: "203.0.113.9:5"}),
+		mesh("a gateway with two families", "web > fd00::5 > checkout", meshLine{forwarded: "10.1.0.11", own: "[fd00::5]:4", called: "10.1.0.5:8080"}),
+		mesh("a sidecar with two families", "web > checkout", meshLine{own: "[fd00::11]:4"}),
+		mesh("a nested client", "web > checkout", nested),
+		mesh("a nested client with no backend", atService, nested, meshLine{outcome: "503 UH", backend: none, own: none, client: nested.client}),
+		mesh("after a call inside the pod", atService, meshLine{backend: "127.0.0.1:9", own: "127.0.0.1:4"}, meshLine{outcome: "503 UH", backend: none, own: none}),
+		mesh("a sidecar's own error", "web > web failed", meshLine{outcome: "503 OM", backend: none, own: none}),
+		mesh("a waypoint's own error", atService, meshLine{outcome: "503 UAEX", backend: none, cluster: vip, own: none}),
+		when("a nested client, with the marked field", "web > checkout", nested.String()+` leasemap="2027-01-09T12:00:01.100Z 4 HTTP/2 200 10.0.2.2:5 10.96.0.21:9000 10.1.0.11:4 10.1.0.21:9000 c | - - -"`),
 		mesh("a caller with no sidecar", leftOut(inboundAlone), inbound),
 		mesh("a caller with a sidecar", leftOut(inboundTwin), twin),
 		mesh("an inbound refusal", leftOut(inboundAlone), meshLine{}, meshLine{outcome: "404 NR", backend: none, cluster: none, own: none, called: "10.1.0.11:80", client: "10.1.0.13:5"}),

@@ -16,12 +16,14 @@ const (
 	inboundAlone
 	undirected
 	onStandardError
+	subrequest
 	unreadable
 	// The lines with these are requests.
 	namedServer
 	maybeErrorPage
 	brokenOff
 	noFlags
+	hiddenClient
 	remarks
 )
 
@@ -33,6 +35,8 @@ var remarkTexts = [remarks]string{
 	inboundAlone:    "inbound requests without the mesh's TLS, left out, and counted nowhere if their caller has no sidecar",
 	undirected:      "requests that a sidecar refused before any route, left out since they may be inbound",
 	onStandardError: "lines like requests on nginx's standard error, left out since a client can write there; send the access log to standard output",
+	subrequest:      "subrequests of nginx's own, such as a mirror's, left out",
+	hiddenClient:    "requests from the proxy's own machine, as from a relay in front of it, counted with no client",
 	unreadable:      "lines that can't be read, left out",
 	namedServer:     "requests to a server that is given by name, counted with no backend",
 	brokenOff:       "replies that broke off, counted as no errors since the line is the same if the client left, with a warning on answers",

@@ -12,7 +12,7 @@ import (
 )
 
 const traefikRemedy = `Start Traefik with these options, and drop none of its fields:
---accesslog=true --accesslog.format=json --accesslog.fields.defaultmode=keep`
+--accesslog=true --accesslog.format=json --accesslog.fields.defaultmode=keep --accesslog.fields.headers.names.Content-Length=keep`
 
 const (
 	traefikStart = iota
@@ -24,6 +24,9 @@ const (
 	traefikRouter
 	traefikBytes
 	traefikOrigin
+	traefikOriginTook
+	traefikReceived
+	traefikLength
 	traefikFields
 )
 
@@ -31,6 +34,7 @@ var traefikNames = map[string]int{
 	"StartUTC": traefikStart, "StartLocal": traefikStart, "Duration": traefikTook, "ClientAddr": traefikClient,
 	"DownstreamStatus": traefikStatus, "ServiceName": traefikService, "ServiceAddr": traefikBackend,
 	"RouterName": traefikRouter, "DownstreamContentSize": traefikBytes, "OriginStatus": traefikOrigin,
+	"OriginDuration": traefikOriginTook, "RequestContentSize": traefikReceived, "request_Content-Length": traefikLength,
 }
 
 func (p *Parser) traefikObject(line string) (entry, error) {
@@ -63,26 +67,43 @@ func (p *Parser) traefikObject(line string) (entry, error) {
 	if r.err != nil || !e.client.IsValid() {
 		return fromNetwork(e, r.err)
 	}
+	if e.status == 0 { // Traefik writes a status for every failure, and none once it has handed a connection over.
+		e.status = http.StatusSwitchingProtocols
+	}
 	switch {
 	case !isAddress && f[traefikBackend] != "" && f[traefikBackend] != none:
 		e.backend, e.upstream = netip.AddrPort{}, none
 		p.lines[namedServer]++
 	case !isAddress:
-		e.backend = netip.AddrPort{}
+		if e.backend = (netip.AddrPort{}); !hadNoServer(&f, e.status) {
+			e.endBy(byProxy)
+		}
 	case p.mayBeErrorPage(&f, e.status, e.end):
 		e.backend = netip.AddrPort{}
 		p.lines[maybeErrorPage]++
-	case f[traefikOrigin] == "0" && e.status >= http.StatusOK && e.status < http.StatusBadRequest:
+	case f[traefikOrigin] == "0" && (broken(e.status) != e.status || e.status == http.StatusSwitchingProtocols && f[traefikOriginTook] == "0"): // A buffered reply then has no status.
 		e.interrupted = true
 		p.lines[brokenOff]++
 	}
-	switch e.status {
-	case 0: // Traefik writes a status for every failure, and none once it has handed a connection over.
-		e.status = http.StatusSwitchingProtocols
-	case clientClosed:
-		e.status = abandoned(f[traefikBackend] != "")
+	if e.status == clientClosed {
+		e.status = abandoned(f[traefikBackend] != "" && !wasUploading(&f))
 	}
 	return e, nil
+}
+
+// hadNoServer reports whether a line with no server is a balancer's or a circuit breaker's. A middleware, such as forwardAuth, made any other.
+// For the Gateway API a service with no endpoints gives an empty 500.
+func hadNoServer(f *[traefikFields]string, status int64) bool {
+	size, err := strconv.Atoi(f[traefikBytes])
+	inOwnWords := err != nil || size == len("no available server\n") || size == len("Service Unavailable")
+	return f[traefikService] != "" || status == http.StatusServiceUnavailable && inOwnWords || size == 0 && strings.HasSuffix(f[traefikRouter], "@kubernetesgateway")
+}
+
+// wasUploading reports whether a part of the request's body had been passed on, and not all.
+func wasUploading(f *[traefikFields]string) bool {
+	received, _ := strconv.Atoi(f[traefikReceived])
+	length, _ := strconv.Atoi(f[traefikLength])
+	return received > 0 && received < length
 }
 
 // mayBeErrorPage reports whether a line's service may have only made the page for another's error, whose place it then takes.

@@ -12,7 +12,7 @@ import (
 //
 //  1. A request counts in the window in which it ended, and in no total of flows.
 //  2. An end has an owner only if that is the same from the request's start to its end, both widened by the
-//     precision, but not past the window. No end has one if that reaches back over api.MaxRequestSpan.
+//     precision, but not past the window. No end has one if that reaches back over api.MaxRequestSpan. Nor has the client ::.
 //  3. It goes from its client to its backend, by its middlebox unless that is a sidecar. With no backend it ends at
 //     the middlebox. If its client is a middlebox, it is a relay. It goes on from a virtual IP for as long as its window
 //     shows exactly one way. So it does from a backend that is a middlebox, unless it is a relay or a sidecar's,
@@ -51,6 +51,9 @@ func (m *Map) countRequest(hops tally, scope api.Scope, r api.Request) {
 		return m.soleOwner(scope, end.Addr(), from, last)
 	}
 	h := newHop(owner(r.Src), owner(r.Dst), 0)
+	if r.Src.Addr() == netip.IPv6Unspecified() {
+		h.caller = nobody
+	}
 	answerer := nobody
 	if r.SilentSeconds > 0 && r.Time.Sub(from) <= api.MaxRequestSpan {
 		since := from.Add(-time.Duration(r.SilentSeconds) * time.Second)

@@ -209,6 +209,8 @@ func TestAddressesAreNamedAlikeWhicheverNodeReports(t *testing.T) {
 		{[]string{pod("api-v2-6b746f74dc-r7bs2", `,"labels":["k8s:app=api"]`)}, "shop/api-v2"},
 		{[]string{pod("api-v2-84779c7bb-6x8gl", `,"labels":[`+world+`]`)}, "shop/api-v2"},
 		{[]string{pod("roll-84779c7bb-6x8gl", `,"workloads":[{"name":"roll-84779c7bb","kind":"ReplicaSet"}]`)}, "shop/roll"},
+		{[]string{pod("cart-v1-7f9c-aaaaa", `,"workloads":[{"name":"cart-v1"}]`)}, "shop/cart-v1"},
+		{[]string{pod("cart-v1-7f9c-bbbbb", "")}, "shop/cart-v1"},
 		{[]string{pod("backup-28475920-x7k2p", "")}, "shop/backup"},
 		{[]string{pod("logs-2024-fwc6m", "")}, "shop/logs-2024"},
 		{[]string{pod("kafka-12", "")}, "shop/kafka"},

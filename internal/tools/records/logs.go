@@ -91,7 +91,7 @@ func (c *collector) readLog(r io.Reader, opts *Options) error {
 		}
 		switch {
 		case counts:
-			if held = append(held, request); len(held) == 2*accesslog.LateBy {
+			if held = append(append(held, parser.Earlier...), request); len(held) >= 2*accesslog.LateBy {
 				release(accesslog.LateBy)
 			}
 		case errors.Is(err, accesslog.ErrNoMiddlebox):

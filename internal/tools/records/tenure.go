@@ -176,6 +176,9 @@ func (t tenures) eachGeneratedPod(visit func(siblings, workload string, seen *te
 	for _, holders := range t {
 		for id, seen := range holders {
 			siblings, workload, ok := parsePodName(id.workload)
+			if start := id.workload[:max(0, strings.LastIndexByte(id.workload, '-'))]; !ok && seen.service.rank == byWorkload && strings.HasPrefix(start, seen.service.name) {
+				siblings, workload, ok = start, seen.service.name, true // Its workload shows that a controller made the name.
+			}
 			if workload == "" { // Only the labels can tell its siblings.
 				siblings, ok = fmt.Sprint(siblings, " ", seen.labels), ok && seen.labels != 0
 			}
