@@ -97,6 +97,7 @@ func (c Claim) Check() error {
 }
 
 func (c Claim) checkSubject() error {
+	c.Service, c.Backend = measured(c.Service), measured(c.Backend)
 	switch yields := cmp.Or(c.Yields, YieldNever); {
 	case yields != YieldNever && yields != YieldMeanwhile && yields != YieldForGood:
 		return fmt.Errorf("yields %q is not never, meanwhile or for_good", c.Yields)

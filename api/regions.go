@@ -58,7 +58,20 @@ type RegionChange struct {
 	Ticket string `json:"ticket,omitempty"`
 }
 
-var regionName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,39}$`)
+const regionNamePattern = `[A-Za-z0-9][A-Za-z0-9._-]{0,39}`
+
+var (
+	regionName = regexp.MustCompile(`^` + regionNamePattern + `$`)
+	copiedName = regexp.MustCompile(`^` + RegionPrefix + regionNamePattern + `/`)
+)
+
+// measured returns the part of a service's name that must fit MaxNameBytes. Another region's has its own name after that region's.
+func measured(service string) string {
+	if len(service) <= MaxNameBytes {
+		return service
+	}
+	return service[len(copiedName.FindString(service)):]
+}
 
 // CheckRegionName returns why a region can't have a name.
 func CheckRegionName(name string) error {

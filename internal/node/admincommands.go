@@ -120,6 +120,10 @@ func (n *Node) Stalled() bool { return n.stalls.recent(n.env.Uptime()) }
 
 // ChangeSource declares or retires a source.
 func (n *Node) ChangeSource(c api.SourceChange, done func(*api.Error)) {
+	if refusal := n.checkOrderOnCopy(c); refusal != nil {
+		done(refusal)
+		return
+	}
 	text := c.Ticket
 	c.Ticket = "" // The log gets it decoded.
 	n.withIdempotencyKey(api.TicketRequest{Source: &c}, text, done, func(t idempotencyKey) {

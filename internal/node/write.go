@@ -202,6 +202,10 @@ func (n *Node) submit(g replica.GroupID, entry []byte, done func([]byte, *api.Er
 
 // SubmitLeases checks and stores a lease request. It may read the disk before it returns.
 func (n *Node) SubmitLeases(req api.LeaseRequest, done func(api.LeaseResponse, *api.Error)) {
+	if refusal := n.checkReservedNames(&req); refusal != nil {
+		done(api.LeaseResponse{}, refusal)
+		return
+	}
 	n.SubmitCopy(req, nil, done)
 }
 

@@ -52,6 +52,9 @@ func (r *reading) backendsOfVirtualIPs() (names []string) {
 	if r.view == nil || r.empty {
 		return nil
 	}
+	if r.merged != nil {
+		return r.merged.backends
+	}
 	for _, s := range r.callees() {
 		if r.roleOf(s) != hop.Plain || !slices.Contains(r.table.RouteOwners(s), s) {
 			continue
@@ -59,7 +62,8 @@ func (r *reading) backendsOfVirtualIPs() (names []string) {
 		routes, _ := r.table.RoutesIn(s, 0, r.question.To-1)
 		for _, route := range routes {
 			if route.Service == s && !r.question.AsksCallee(route.Backend) {
-				names = append(names, r.names.Again().Name(route.Backend))
+				_, name := r.view.Regions.Locate(r.names.Again().Name(route.Backend))
+				names = append(names, name)
 			}
 		}
 	}

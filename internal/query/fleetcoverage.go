@@ -60,7 +60,8 @@ func (e *Engine) fleetCoverage(r *reading) api.Coverage {
 		w.add(api.WarnStale, "%s", why)
 	}
 	c.Stale = c.Stale || stale
-	w = append(w, regional...)
+	unheard := r.unheardNotices()
+	w, notices = slices.Concat(w, regional, summarize(unheard)), append(notices, unheard...)
 	w.ofRetreat(r)
 	w.ofUnknownServices(r)
 	r.warnOfLateFlows(&w)
@@ -68,6 +69,17 @@ func (e *Engine) fleetCoverage(r *reading) api.Coverage {
 	slices.SortStableFunc(notices, func(a, b control.Notice) int { return cmp.Compare(a.From, b.From) })
 	c.Warnings, c.Windows = append([]api.Warning{}, w...), r.windows(notices)
 	return c
+}
+
+// unheardNotices returns those about the leases of the regions that have given no share, since the others' flows are named by them too.
+func (r *reading) unheardNotices() (notices []control.Notice) {
+	regions := &r.view.Regions
+	for _, p := range append([]control.Peer{{Name: regions.Name}}, regions.Peers...) {
+		if !slices.ContainsFunc(r.merged.replies, func(one reply) bool { return one.Name == p.Name && one.share != nil }) {
+			notices = append(notices, r.view.LeaseNoticesIn(p.Name, r.question.From.Start(), r.question.To.Start())...)
+		}
+	}
+	return notices
 }
 
 // regionalWarnings says in which regions each of their warnings holds. It leaves out those that only

@@ -115,6 +115,36 @@ func (r *reading) checkJoined(reply *reply) {
 	}
 }
 
+// lostBefore returns Share.Lost for a range that begins at from.
+func lostBefore(regions *control.Regions, from hop.Time) (lost map[string]hop.Time) {
+	for i := range regions.Peers {
+		if p := &regions.Peers[i]; from < p.Lost() {
+			if lost == nil {
+				lost = map[string]hop.Time{}
+			}
+			lost[p.Name] = p.Lost()
+		}
+	}
+	return lost
+}
+
+// lackingLost returns an error if a region that was asked has lost some of the range with an earlier cluster. Only the others know that.
+func (r *reading) lackingLost() error {
+	own := lostBefore(&r.view.Regions, r.question.From.Start())
+	for _, asked := range r.merged.replies {
+		before := own[asked.Name]
+		for _, other := range r.merged.replies {
+			if other.share != nil {
+				before = max(before, other.share.Lost[asked.Name])
+			}
+		}
+		if before != 0 {
+			return fmt.Errorf("region %s has been rebuilt without the flows that it had counted before %s", asked.Name, stamp(before))
+		}
+	}
+	return nil
+}
+
 // ofRetreat says why the fleet's watermarks may be lower than they have been, whatever the range.
 func (w *warnings) ofRetreat(r *reading) {
 	code, names := api.WarningCode(control.Restored), r.view.Retreated()

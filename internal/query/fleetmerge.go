@@ -42,6 +42,7 @@ type merger struct {
 	ranges       map[hop.ServiceID]bool
 	unreadySince hop.Time
 	suggestions  []string
+	backends     []string
 }
 
 // A cell has the edges, relays, hops and links from one region to another, as one region has counted them.
@@ -167,7 +168,7 @@ func (p plan) merge(replies []reply) *reading {
 		r.resolveEnds(union(callers), union(callees))
 	}
 	r.mergeLogs()
-	r.miss(cmp.Or(p.budget.over(), lacking(replies)))
+	r.miss(cmp.Or(p.budget.over(), lacking(replies), r.lackingLost()))
 	r.placeMarks()
 	return r
 }
@@ -181,6 +182,7 @@ func (r *reading) take(share *Share, t *translation) error {
 		}
 	}
 	r.takeHandovers(share, t)
+	m.backends = union([][]string{m.backends, share.Callees.Backends})
 	if share.Part != nil {
 		part, err := shard.DecodePart(share.Part)
 		if err == nil {

@@ -80,6 +80,10 @@ type Share struct {
 	Marks    Marks
 	// Restored means that a restore may have taken the region's watermarks back, which the asker may have yet to log.
 	Restored bool `cbor:",omitempty"`
+	// Lost has, for each peer that has been replaced by an empty cluster, the time before which its flows are gone.
+	Lost map[string]hop.Time `cbor:",omitempty"`
+	// Step is the finest in which the region can give the range as a series.
+	Step hop.Window `cbor:",omitempty"`
 	// Missing says why some of the region's data could not be read, or is empty.
 	Missing  string `cbor:",omitempty"`
 	Coverage api.Coverage
@@ -122,6 +126,8 @@ type Resolution struct {
 	// Unprobed and UnprobedMachine are as in Node, for such a service.
 	Unprobed        bool   `cbor:",omitempty"`
 	UnprobedMachine string `cbor:",omitempty"`
+	// Backends are as in an answer, by the routes that the region knows.
+	Backends []string `cbor:",omitempty"`
 }
 
 // A sharer makes one Share.
@@ -313,6 +319,9 @@ func (s *sharer) addRows(r *reading, done func(*reading)) {
 	if callees := &s.share.Callees; callees.Leased && s.req.Judge {
 		callees.Unprobed, callees.UnprobedMachine = s.cfg.Node.Unprobed(s.req.Callees.Names[0], len(all.Edges) > 0, r.askedSpan())
 	}
+	if s.req.Resolve && r.question.Kind == shard.Edges {
+		s.share.Callees.Backends = r.backendsOfVirtualIPs()
+	}
 	switch {
 	case r.question.Kind == shard.Graph:
 		s.addGraphFindings(r, all.Links, all.Edges, done)
@@ -399,6 +408,7 @@ func (s *sharer) finish(r *reading) *Share {
 	share.From, share.To, share.Recent = q.From, q.To, q.Recent
 	share.Marks = Marks{AsOf: r.asOf, Settled: q.Settled.Start(), Final: q.Final.Start()}
 	share.Restored = slices.Contains(r.view.Retreated(), s.regions.Name)
+	share.Lost, share.Step = lostBefore(s.regions, q.From.Start()), shard.RetentionOf(r.view).SeriesStep(q.From, q.To)
 	if r.missing != nil {
 		share.Missing = r.missing.Error()
 	}

@@ -64,7 +64,7 @@ func (e *Engine) Whois(asked Address, at time.Time, elsewhere ...api.NetworkHist
 		}
 	}
 	found.warnings.ofHolders(view, t, t+1, found.networks)
-	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, t, t+1)...)
+	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, asked.IP, t, t+1)...)
 	return a, nil
 }
 
@@ -100,7 +100,7 @@ func (e *Engine) History(asked Address, r Range, elsewhere ...api.NetworkHistory
 	found.doubtUnrecorded(view, to)
 	a.From, a.Holders, a.Networks = from.UTC(), found.main, found.networks
 	found.warnings.ofHolders(view, from, to, found.networks)
-	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, from, to)...)
+	a.Warnings = append(append(a.Warnings, found.warnings...), leaseNotices(view, asked.IP, from, to)...)
 	return a, nil
 }
 
@@ -215,14 +215,12 @@ func expired(view *control.View) api.Warning {
 }
 
 // leaseNotices are those that bear on who held an address.
-func leaseNotices(view *control.View, from, to hop.Time) []api.Warning {
-	var notices []control.Notice
-	for _, n := range view.NoticesIn(from, to) {
-		if slices.Contains([]control.NoticeCode{control.LeaseTooLate, control.ConflictingLeases, control.OverlappingLeases, control.Restored, control.LeasesEnded, control.LeasesUnwatched}, n.Code) {
-			notices = append(notices, n)
-		}
+func leaseNotices(view *control.View, ip netip.Addr, from, to hop.Time) []api.Warning {
+	notices := view.NoticesIn(from, to)
+	if p := peerHolding(&view.Regions, ip); p != nil {
+		notices = append(notices, view.LeaseNoticesIn(p.Name, from, to)...)
 	}
-	return summarize(notices)
+	return summarize(slices.DeleteFunc(notices, func(n control.Notice) bool { return !n.IsAboutLeases() }))
 }
 
 var reasons = map[lease.Reason]api.Reason{

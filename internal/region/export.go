@@ -1,13 +1,17 @@
 package region
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"net/netip"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/control"
@@ -38,11 +42,14 @@ type LeasesRequest struct {
 	Roles bool `cbor:",omitempty"`
 	// Vouched is as in lease.Reader, or 0 before version 9. Without it a page is in no slice, and defers nothing.
 	Vouched hop.Time `cbor:",omitempty"`
+	// Forgotten is as in control.Peer. Notices is the fingerprint of the last that the follower has had. Both are from version 9 on.
+	Forgotten []control.FormerRange `cbor:",omitempty"`
+	Notices   uint64                `cbor:",omitempty"`
 }
 
 // after returns the request that follows a page which has left more, as if that had been stored.
 func (r *LeasesRequest) after(page *LeasesPage, from hop.Time) LeasesRequest {
-	next := LeasesRequest{Seen: page.Cursor, From: max(r.From, from), Rest: r.Rest}
+	next := LeasesRequest{Seen: page.Cursor, From: max(r.From, from), Rest: r.Rest, Forgotten: r.Forgotten, Notices: r.Notices}
 	if r.Vouched != 0 {
 		next.Vouched = max(r.Vouched, page.Complete)
 	}
@@ -56,7 +63,12 @@ func (r *LeasesRequest) after(page *LeasesPage, from hop.Time) LeasesRequest {
 type LeasesPage struct {
 	ClusterID string
 	Ranges    []netip.Prefix
-	Marks     control.Marks
+	// Former has the other ranges that the page speaks for. FoundedAt and OrderedAt are as in control.Peer.
+	Former               []control.FormerRange `cbor:",omitempty"`
+	FoundedAt, OrderedAt hop.Time              `cbor:",omitempty"`
+	// Notices has all those about the region's own leases, unless the request has their fingerprint.
+	Notices control.Notices `cbor:",omitempty"`
+	Marks   control.Marks
 	// Furthest is as in control.Peer.
 	Furthest hop.Time `cbor:",omitempty"`
 	// Cursor is zero if the node is behind the request's.
@@ -75,9 +87,23 @@ type LeasesPage struct {
 	// Labels has every team and tier that the region's own sources give, if HasLabels.
 	Labels    []api.ServiceLabels `cbor:",omitempty"`
 	HasLabels bool                `cbor:",omitempty"`
-	// From is the time from which the page has routes, and a listing its tenures.
-	From hop.Time
+	// From is the time from which a listing has its tenures. The page has routes from then too, or from RoutesFrom if that is given.
+	From       hop.Time
+	RoutesFrom hop.Time `cbor:",omitempty"`
 }
+
+// held returns the ranges that the page speaks for.
+func (p *LeasesPage) held() (all heldRanges) {
+	for _, r := range p.Ranges {
+		all = append(all, heldRange{address.FromPrefix(address.Shared, r), hop.Forever})
+	}
+	for _, r := range p.Former {
+		all = append(all, heldRange{address.FromPrefix(address.Shared, r.Prefix), r.Until})
+	}
+	return all
+}
+
+func fingerprint(notices control.Notices) uint64 { return xxhash.Sum64(codec.Append(nil, notices)) }
 
 func (p *LeasesPage) defers(a address.Address) bool {
 	_, found := slices.BinarySearchFunc(p.Deferred, a, address.Address.Compare)
@@ -99,12 +125,12 @@ func Export(view *control.View, table *lease.Table, clusterID string, request *L
 	if page.From == 0 {
 		page.From = max(1, min(table.Horizon(), view.OwnLeasesBefore))
 	}
-	ranges := shared(own.Ranges)
-	isOwn := func(a address.Address) bool {
-		return slices.ContainsFunc(ranges, func(r address.Address) bool { return r.Covers(a) })
+	if request.Vouched != 0 {
+		page.addPast(view, request)
 	}
+	ranges := page.held()
 	reader := lease.Reader{
-		Position: view.Position, Complete: view.OwnLeasesBefore, From: page.From, Wanted: isOwn,
+		Position: view.Position, Complete: view.OwnLeasesBefore, From: page.From, Wanted: ranges.hold,
 		Most: lease.Bound{Addresses: pageAddresses, Records: pageRecords}, Vouched: request.Vouched,
 	}
 	if request.Vouched != 0 && view.Rules >= compat.Second {
@@ -112,7 +138,7 @@ func Export(view *control.View, table *lease.Table, clusterID string, request *L
 	}
 	next, err := table.PageAfter(request.Seen, reader)
 	if err == nil {
-		err = (&pageFiller{page: page, table: table, ranges: ranges, room: pageBytes}).fill(request, &next, isOwn)
+		err = (&pageFiller{page: page, table: table, regions: own, ranges: ranges, room: pageBytes}).fill(request, &next)
 	}
 	if errors.Is(err, lease.ErrBehind) { // The follower can tell another cluster from a node that is behind.
 		return page, nil
@@ -128,7 +154,11 @@ func Export(view *control.View, table *lease.Table, clusterID string, request *L
 	}
 	page.Labels, page.HasLabels = ownLabels(view, request)
 	routes := request.Seen
-	page.Routes, page.AllRoutes = table.RoutesSince(&routes, page.From, request.Roles)
+	// A route may be too late for the follower and not for this region, as an address may.
+	if changed := max(table.RoutesChangedFrom(routes), table.Horizon(), 1); changed < page.From && request.Vouched != 0 {
+		page.RoutesFrom = changed
+	}
+	page.Routes, page.AllRoutes = table.RoutesSince(&routes, cmp.Or(page.RoutesFrom, page.From), request.Roles)
 	page.Cursor.RouteEvents, page.Cursor.RouteClaims, page.Cursor.LastRoutes = routes.RouteEvents, routes.RouteClaims, routes.LastRoutes
 	maps.DeleteFunc(page.Routes, func(service string, _ []lease.RouteTenure) bool {
 		region, _ := own.Locate(service)
@@ -137,20 +167,37 @@ func Export(view *control.View, table *lease.Table, clusterID string, request *L
 	return page, nil
 }
 
+// addPast adds what a follower keeps of the region from version 9 on, and the ranges that it still needs.
+func (p *LeasesPage) addPast(view *control.View, request *LeasesRequest) {
+	p.FoundedAt, p.OrderedAt = view.FoundedAt(), view.RangesOrderedAt()
+	if notices := view.OwnLeaseNotices(); fingerprint(notices) != request.Notices {
+		p.Notices = notices
+	}
+	for _, r := range slices.Concat(view.Regions.Dropped, request.Forgotten[:min(len(request.Forgotten), api.MaxRegionRanges)]) {
+		if r.Until == hop.Forever && p.OrderedAt != 0 { // The follower learns that only from this page.
+			r.Until = p.OrderedAt
+		}
+		if r.Until > p.From && r.Prefix.IsValid() {
+			p.Former = append(p.Former, r)
+		}
+	}
+}
+
 // A pageFiller adds addresses to a page while that has room.
 type pageFiller struct {
-	page   *LeasesPage
-	table  *lease.Table
-	ranges []address.Address
-	room   int
+	page    *LeasesPage
+	table   *lease.Table
+	regions *control.Regions
+	ranges  heldRanges
+	room    int
 }
 
 // fill adds those that a request asks for, and then those that have changed. It ends next at the last that fits.
-func (f *pageFiller) fill(request *LeasesRequest, next *lease.Page, isOwn func(address.Address) bool) error {
-	asked := slices.DeleteFunc(slices.Clone(request.Also[:min(len(request.Also), pageAddresses)]), func(a address.Address) bool { return !isOwn(a) })
+func (f *pageFiller) fill(request *LeasesRequest, next *lease.Page) error {
+	asked := slices.DeleteFunc(slices.Clone(request.Also[:min(len(request.Also), pageAddresses)]), func(a address.Address) bool { return !f.ranges.hold(a) })
 	mayDefer := request.Vouched != 0
 	if request.Seen.Read == 0 {
-		asked, mayDefer = append(asked, f.ranges...), false
+		asked, mayDefer = slices.AppendSeq(asked, f.ranges.addresses), false
 	}
 	slices.SortFunc(asked, address.Address.Compare)
 	asked = slices.Compact(asked)
@@ -174,9 +221,11 @@ func (f *pageFiller) fill(request *LeasesRequest, next *lease.Page, isOwn func(a
 // add returns how many of some sorted addresses it has added: the first of them, and all unless it may stop.
 func (f *pageFiller) add(addresses []address.Address, from func(address.Address) hop.Time, until hop.Time, mayStop bool) (n int, err error) {
 	err = f.table.Tenures(addresses, from, until, pageRecords, func(a address.Address, tenures []lease.Tenure) bool {
-		if slices.Contains(f.ranges, a) {
+		if slices.ContainsFunc(f.ranges, func(r heldRange) bool { return r.Address == a }) {
 			tenures = withoutGaps(tenures, from(a))
 		}
+		// A range that has changed hands has its other holder's copy too, which that one speaks for.
+		tenures = slices.DeleteFunc(endedAt(tenures, f.ranges.until(a)), func(t lease.Tenure) bool { return f.regions.IsCopied(t.Service) })
 		for i := range tenures {
 			f.room -= tenures[i].Bytes()
 		}
@@ -201,9 +250,9 @@ func withoutGaps(tenures []lease.Tenure, from hop.Time) (all []lease.Tenure) {
 	return all
 }
 
-func shared(prefixes []netip.Prefix) (ranges []address.Address) {
-	for _, p := range prefixes {
-		ranges = append(ranges, address.FromPrefix(address.Shared, p))
+func endedAt(tenures []lease.Tenure, end hop.Time) []lease.Tenure {
+	for i := range tenures {
+		tenures[i].Until = min(tenures[i].Until, end)
 	}
-	return ranges
+	return slices.DeleteFunc(tenures, func(t lease.Tenure) bool { return t.From >= t.Until })
 }

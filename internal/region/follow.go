@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"maps"
 	random "math/rand/v2"
-	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -59,6 +58,8 @@ type follower struct {
 	drained bool
 	// backlog counts the pages in a row that have left more.
 	backlog int
+	// notices is the fingerprint of the peer's that were last logged.
+	notices uint64
 	// pages counts those that have been stored.
 	pages int
 	stall stall
@@ -103,6 +104,8 @@ type round struct {
 	regions *control.Regions
 	source  string
 	claims  []api.Claim
+	// changesRanges says that the page's news may have changed which ranges are to be asked for.
+	changesRanges bool
 }
 
 // round reports whether the next is due at once. An error loses at most its own page and the next.
@@ -138,7 +141,7 @@ func (f *follower) copyNext(ctx context.Context) (more bool, err error) {
 	}
 	request := LeasesRequest{Seen: f.copy.Cursor, From: max(view.Doubts.FixedFor(r.source, view.FixedBefore), peer.Since, f.copy.From), Rest: f.copy.Rest}
 	if view.Rules >= compat.Second {
-		request.Vouched = max(1, f.copy.Progress, f.copy.Rest)
+		request.Vouched, request.Forgotten, request.Notices = max(1, f.copy.Progress, f.copy.Rest), peer.Forgotten, f.notices
 	}
 	first := request.Seen.Read == 0
 	if first { // What was complete stands, even if the peer has been restored from before it.
@@ -162,9 +165,12 @@ func (f *follower) copyNext(ctx context.Context) (more bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	switch origin := xxhash.Sum64String(fmt.Sprint(page.ClusterID, page.Ranges)); {
+	forgotten := peer.StillForgotten()
+	switch origin := xxhash.Sum64String(fmt.Sprint(page.ClusterID, slices.Concat(page.Ranges, forgotten))); {
+	case r.changesRanges:
+		return true, nil
 	case !slices.Equal(page.Ranges, peer.Ranges):
-		return false, f.adopt(ctx, page.Ranges)
+		return false, f.adopt(ctx, peer, page.Ranges)
 	case !f.fenced:
 		err = r.takeOver(ctx)
 		return err == nil, err
@@ -229,11 +235,22 @@ func (r *round) mark(ctx context.Context, request *LeasesRequest, page *LeasesPa
 	if request.Seen.Read == 0 && page.From > max(request.From, 1) { // The peer leaves out what it has archived.
 		news.Since = page.From
 	}
-	if r.regions.Peer(r.region).IsMovedBy(&news) {
+	peer := r.regions.Peer(r.region)
+	if request.Vouched != 0 {
+		news.FoundedAt, news.OrderedAt, news.Notices = page.FoundedAt, page.OrderedAt, peer.Lacking(page.Notices)
+		if peer.ClusterID != page.ClusterID && api.CheckRegionRanges(page.Ranges) == nil {
+			news.Ranges = page.Ranges
+		}
+	}
+	if peer.IsMovedBy(&news) {
 		if refusal := changeRegion(ctx, r.node, control.RegionChange{Action: control.MarkRegion, Peer: news}); refusal != nil {
 			return refusal
 		}
-		r.unread = r.unread || news.Since != 0
+		r.changesRanges = peer.RangesAreMovedBy(&news)
+		r.unread = r.unread || news.Since != 0 || r.changesRanges
+	}
+	if page.Notices != nil {
+		r.notices = fingerprint(page.Notices)
 	}
 	return nil
 }
@@ -256,7 +273,7 @@ func (r *round) finish(ctx context.Context, clock hop.Time, request *LeasesReque
 	copied.Cursor, more = page.Cursor, page.More || page.Cursor.Listing != 0 && left > 0
 	if !more {
 		if copied.Cursor.Listing != 0 {
-			copied.Cursor.Listing, last.Prefixes = 0, page.Ranges
+			copied.Cursor.Listing, last.Prefixes = 0, slices.Concat(page.Ranges, r.regions.Peer(r.region).StillForgotten())
 		}
 		if copied.AsOf = min(page.Marks.AsOf, clock); page.Awaited != nil && page.Rest <= clock {
 			copied.Rest, copied.Awaited = page.Rest, page.Awaited
@@ -292,18 +309,6 @@ func (f *follower) fetch(ctx context.Context, request LeasesRequest) *fetching {
 	return next
 }
 
-// adopt records a peer's new ranges, unless they overlap another region's.
-func (f *follower) adopt(ctx context.Context, ranges []netip.Prefix) error {
-	if err := api.CheckRegionRanges(ranges); err != nil {
-		return err
-	}
-	f.unread = true
-	if refusal := changeRegion(ctx, f.node, control.RegionChange{Action: api.AddRegion, Peer: control.Peer{Name: f.region, Ranges: ranges}}); refusal != nil {
-		return refusal
-	}
-	return nil
-}
-
 // copyPage collects the revisions that a page calls for.
 func (r *round) copyPage(table *lease.Table, request *LeasesRequest, page *LeasesPage) {
 	if of := [...]uint64{r.copy.Epoch, r.copy.Origin, uint64(page.Cursor.Listing)}; page.Cursor.Listing != 0 && (r.unlisted == nil || of != r.listingOf) {
@@ -311,17 +316,17 @@ func (r *round) copyPage(table *lease.Table, request *LeasesRequest, page *Lease
 	}
 	since := max(r.copy.From, 1) // No claim says anything new of an earlier time.
 	from := max(page.From, since)
-	r.copyRoutes(table, page, from)
-	ranges, had := shared(page.Ranges), map[address.Address]bool{}
+	r.copyRoutes(table, page, max(cmp.Or(page.RoutesFrom, from), since, min(from, table.Horizon())))
+	ranges, had := page.held(), map[address.Address]bool{}
 	for _, a := range page.Addresses {
-		if slices.ContainsFunc(ranges, func(r address.Address) bool { return r.Covers(a.Address) }) {
+		if ranges.hold(a.Address) {
 			if r.copyAddress(table, a, max(a.From, since, min(from, table.Horizon()))); len(request.Also) > 0 {
 				had[a.Address] = true
 			}
 		}
 	}
 	for _, a := range request.Also {
-		if !had[a] { // It has left the peer's ranges.
+		if !had[a] { // It left the peer's ranges before that time.
 			r.copyAddress(table, AddressTenures{Address: a}, from)
 		}
 	}
@@ -330,8 +335,8 @@ func (r *round) copyPage(table *lease.Table, request *LeasesRequest, page *Lease
 func (r *round) copyAddress(table *lease.Table, a AddressTenures, from hop.Time) {
 	var want []api.Claim
 	for _, t := range a.Tenures {
-		// An owner that this region would refuse, as for a name that the region's own can't be put before, is unknown.
-		if t.Service = r.regions.StoredName(r.region, t.Service); t.Service == r.source || t.Claim(a.Address).Check() != nil {
+		// An owner that this region would refuse is unknown.
+		if t.Service = r.regions.StoredName(r.region, t.Service); t.Service == r.source || !r.takes(t.Service) || t.Claim(a.Address).Check() != nil {
 			t = lease.Tenure{From: t.From, Until: t.Until, Service: r.source, Workload: r.source, Reserved: t.Reserved}
 		}
 		if t.Reserved {
@@ -340,6 +345,11 @@ func (r *round) copyAddress(table *lease.Table, a AddressTenures, from hop.Time)
 		want = append(want, t.Claim(a.Address))
 	}
 	r.claims = appendRevisions(r.claims, table.ClaimsOn(r.source, a.Address, from), want, from.UTC(), r.copy.Unlisted)
+}
+
+// takes reports whether a stored name may go into the log. A follower of release 0.6.0 could not revise a claim with a longer one.
+func (r *round) takes(stored string) bool {
+	return len(stored) <= api.MaxNameBytes || r.node.View().Rules >= compat.Second && api.Claim{Service: stored, Port: 1}.Check() == nil
 }
 
 func (r *round) copyRoutes(table *lease.Table, page *LeasesPage, from hop.Time) {
@@ -353,12 +363,12 @@ func (r *round) copyRoutes(table *lease.Table, page *LeasesPage, from hop.Time) 
 		}
 	}
 	for service, tenures := range page.Routes {
-		if service = r.regions.StoredName(r.region, service); len(service) > api.MaxNameBytes {
+		if service = r.regions.StoredName(r.region, service); !r.takes(service) {
 			continue
 		}
 		want[service] = nil
 		for _, t := range tenures {
-			if t.Backend = r.regions.StoredName(r.region, cmp.Or(t.Backend, api.Unattributed)); t.Backend == r.source || len(t.Backend) > api.MaxNameBytes {
+			if t.Backend = r.regions.StoredName(r.region, cmp.Or(t.Backend, api.Unattributed)); t.Backend == r.source || !r.takes(t.Backend) {
 				t.Backend, t.BackendPort = "", 0
 			}
 			want[service] = append(want[service], t.Claim(service))

@@ -149,6 +149,12 @@ func TestEveryRegionCountsTheRangeThatOneHasWidenedToHours(t *testing.T) {
 		return a.Coverage, a.IsFinal() && a.To.Sub(a.From) == time.Hour
 	})
 	wantRows(t, "the whole hour", edgeRows(a), "web@east>cart@east 120", "web@west>cart@west 120")
+	for _, span := range []string{during(s.at(600), s.at(660)), during(s.start, s.at(3600))} {
+		series := whole(east, "/v1/series?callee=cart&"+span, func(a *api.SeriesAnswer) (api.Coverage, bool) { return a.Coverage, true })
+		if len(series.Points) != 1 || series.Points[0].Flows != 240 {
+			t.Errorf("the series of %s is %+v", span, series.Points)
+		}
+	}
 	changes := whole(east, "/v1/changes?"+during(s.at(600), s.at(660)), func(a *api.ChangesAnswer) (api.Coverage, bool) { return a.Coverage, true })
 	if !changes.From.Equal(s.start) || !changes.BaseTo.Equal(s.start) {
 		t.Errorf("the hour from %s is compared with the time up to %s", changes.From, changes.BaseTo)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
@@ -13,7 +14,7 @@ import (
 // Marks say how far a region has got.
 type Marks struct{ AsOf, Settled, Final hop.Time }
 
-// MarkRegion is the action that records a peer's Marks, ClusterID, Furthest and Since. The API has none such.
+// MarkRegion is the action that records what a page of a peer's leases says of the peer. The API has none such.
 const MarkRegion api.RegionAction = "mark"
 
 // Marks returns those of the view's own cluster.
@@ -36,14 +37,35 @@ func (r *Regions) Least(least Marks) Marks {
 	return least
 }
 
-// IsMovedBy reports whether a MarkRegion would change the peer's watermarks, its cluster, Furthest or Since.
+// IsMovedBy reports whether a MarkRegion would change the peer.
 func (p *Peer) IsMovedBy(news *Peer) bool {
 	return news.ClusterID != p.ClusterID || news.Marks.Settled > p.Marks.Settled || news.Marks.Final > p.Marks.Final ||
-		news.Furthest > p.Furthest || news.Since > p.Since
+		news.Furthest > p.Furthest || news.Since > p.Since || len(p.Lacking(news.Notices)) > 0 || p.RangesAreMovedBy(news)
+}
+
+func (p *Peer) isReplacedBy(news *Peer) bool {
+	return p.ClusterID != "" && p.ClusterID != news.ClusterID
+}
+
+// Lost returns the time before which the peer's present cluster may lack all that the region had counted, or 0.
+func (p *Peer) Lost() hop.Time { return max(p.LostBefore, p.RetiredSince) }
+
+// FoundedAt returns when the view's own cluster was founded, or 0 if it was restored.
+func (v *View) FoundedAt() hop.Time {
+	if v.Restored {
+		return 0
+	}
+	return v.StartedAt
 }
 
 func (p *Peer) mark(news *Peer) {
-	if p.ClusterID != "" && p.ClusterID != news.ClusterID {
+	if last := cmp.Or(p.ClusterID, p.RetiredID); last != "" && last != news.ClusterID && news.FoundedAt != 0 {
+		p.LostBefore = max(p.LostBefore, cmp.Or(p.RetiredSince, news.FoundedAt))
+	}
+	p.RetiredID, p.RetiredSince = "", 0
+	p.markRanges(news)
+	p.addNotices(news.Notices)
+	if p.isReplacedBy(news) {
 		p.Marks, p.Joined, p.Former, p.Furthest = Marks{}, Marks{}, p.Former.raisedTo(p.FleetMarks()), 0
 	}
 	p.Marks, p.ClusterID, p.Since = p.Marks.raisedTo(news.Marks), news.ClusterID, max(p.Since, news.Since)

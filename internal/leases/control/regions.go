@@ -16,6 +16,9 @@ import (
 type Regions struct {
 	Name   string         `cbor:",omitempty"`
 	Ranges []netip.Prefix `cbor:",omitempty"`
+	// Dropped has the ranges that orders have taken away, and OrderedAt is the clock at the last order. Both are kept from version 9 on.
+	Dropped   []FormerRange `cbor:",omitempty"`
+	OrderedAt hop.Time      `cbor:",omitempty"`
 	// Peers are sorted by name.
 	Peers []Peer `cbor:",omitempty"`
 }
@@ -42,6 +45,22 @@ type Peer struct {
 	Furthest hop.Time `cbor:",omitempty"`
 	// Stuck is why no page of its leases has been stored for some seconds, or empty.
 	Stuck string `cbor:",omitempty"`
+	// FoundedAt and OrderedAt are only in a MarkRegion: when the peer's cluster was founded, unless it was restored, and its RangesOrderedAt.
+	FoundedAt, OrderedAt hop.Time `cbor:",omitempty"`
+	Past
+}
+
+// Past is what is kept of a peer from version 9 on, through its retirement and the replacement of its cluster.
+type Past struct {
+	// Forgotten has the ranges that an earlier cluster stated, and its successor did not.
+	Forgotten []FormerRange `cbor:",omitempty"`
+	// Notices are the peer's about its own leases.
+	Notices Notices `cbor:",omitempty"`
+	// LostBefore is 0, or the time before which its flows were counted by a cluster that has left no backup.
+	LostBefore hop.Time `cbor:",omitempty"`
+	// RetiredID is the cluster that was retired, at RetiredSince, until the peer that was added again is first heard.
+	RetiredID    string   `cbor:",omitempty"`
+	RetiredSince hop.Time `cbor:",omitempty"`
 }
 
 // Source returns the name of the lease source that copies the peer's leases.
@@ -49,7 +68,7 @@ func (p *Peer) Source() string { return api.RegionPrefix + p.Name }
 
 // lacks reports whether none of the peer's ranges holds a prefix.
 func (p *Peer) lacks(prefix netip.Prefix) bool {
-	return !slices.ContainsFunc(p.Ranges, func(r netip.Prefix) bool { return r.Bits() <= prefix.Bits() && r.Contains(prefix.Addr()) })
+	return !covers(p.Ranges, prefix) && !covers(p.StillForgotten(), prefix)
 }
 
 // Peer returns the one with a name, retired or not, or else nil.
@@ -118,7 +137,8 @@ func (c *core) changeRegion(change *RegionChange) *api.Error {
 	case change.Action == api.SetRegion:
 		refusal := r.Overlap(p.Name, p.Ranges)
 		if refusal == nil {
-			r.Name, r.Ranges = p.Name, p.Ranges
+			c.setRanges(p.Ranges)
+			r.Name = p.Name
 		}
 		return refusal
 	case r.Name == "":
@@ -141,6 +161,9 @@ func (c *core) changeRegion(change *RegionChange) *api.Error {
 	case !known && len(r.Peers)+1 >= api.MaxRegions:
 		return api.Errorf(api.CodeInvalid, "a fleet has at most %d regions, the retired among them", api.MaxRegions)
 	}
+	if active && len(p.At) > 0 && !c.beforeTurns() { // Only a page of its leases says whether an order has changed them, or a restore.
+		p.Ranges = r.Peers[i].Ranges
+	}
 	if refusal := r.Overlap(p.Name, p.Ranges); refusal != nil {
 		return refusal
 	}
@@ -160,10 +183,15 @@ func (c *core) changeRegion(change *RegionChange) *api.Error {
 		p.Since, p.Joined = c.FixedBefore, r.Least(Marks{Settled: settled, Final: final})
 	}
 	if r.Peers = slices.Clone(r.Peers); known {
+		was := &r.Peers[i]
+		if p.Past = was.Past; !active && was.ClusterID != "" && !c.beforeTurns() {
+			p.RetiredID, p.RetiredSince = was.ClusterID, was.RetiredAt
+		}
 		r.Peers[i] = p
 	} else {
 		r.Peers = slices.Insert(r.Peers, i, p)
 	}
+	c.endForgotten(p.Ranges)
 	return nil
 }
 
@@ -233,6 +261,7 @@ func (c *core) retirePeer(i int) {
 		r.Peers = slices.Clone(r.Peers)
 		p := &r.Peers[i]
 		p.RetiredAt, p.Token, p.CA, p.Stuck = max(c.Clock, 1), "", "", ""
+		p.endForgotten(p.RetiredAt, func(netip.Prefix) bool { return true })
 		if _, known := c.findSource(p.Source()); known {
 			s := c.source(p.Source())
 			s.Progress = s.Progress.Floor()
@@ -254,6 +283,12 @@ func (r *Regions) StoredName(region, service string) string {
 		return api.RegionPrefix + region
 	}
 	return api.RegionPrefix + region + "/" + service
+}
+
+// IsCopied reports whether a stored name is that of a peer's service, or of its addresses with no owner.
+func (r *Regions) IsCopied(stored string) bool {
+	region, _ := r.Locate(stored)
+	return region != r.Name && stored != api.Unattributed
 }
 
 // Locate undoes StoredName. Only api.Unattributed itself is in api.UnknownRegion.

@@ -43,6 +43,7 @@ func (c *core) tidy(spill bool, memory int64) {
 		answered = expired
 	}
 	c.Notices = c.Notices.Since(answered)
+	c.expireRegions(answered)
 	c.Watched = c.Watched.Since(answered)
 	c.Imports.Forget(0, expired)
 

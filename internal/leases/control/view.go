@@ -46,6 +46,8 @@ type View struct {
 	SkipSilent  bool
 	// StartedAt is when the cluster was founded or restored, or 0 if an earlier release did that.
 	StartedAt hop.Time
+	// Restored says which of the two it was.
+	Restored bool
 	// BeganAt is what CloseBefore is until the cluster first closes a window: 0, unless it was restored.
 	BeganAt hop.Time
 	// TargetsFrom is the time from which rows have targets. Some replicas may have sealed earlier windows under

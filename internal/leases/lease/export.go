@@ -114,6 +114,32 @@ func (t Tenure) withEnd(until hop.Time) Tenure {
 	return t
 }
 
+// RoutesChangedFrom returns the first time that the routes after a cursor may have changed, or hop.Forever.
+func (t *Table) RoutesChangedFrom(c Cursor) hop.Time {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	r, first := t.routes, hop.Forever
+	if !r.reaches(c) {
+		return first
+	}
+	for _, record := range r.records[c.RouteEvents:] {
+		if !t.isCopy(record.Event.Route.Service) {
+			first = min(first, record.From)
+		}
+	}
+	for _, claim := range r.claims[c.RouteClaims:] {
+		if !t.isCopy(claim.Route.Service) {
+			first = min(first, claim.From)
+		}
+	}
+	return first
+}
+
+// reaches reports whether a cursor has been moved, and its counts lie in the table.
+func (t *routeTable) reaches(c Cursor) bool {
+	return c.Read != 0 && c.RouteEvents <= len(t.records) && c.RouteClaims <= len(t.claims) && min(c.RouteEvents, c.RouteClaims) >= 0
+}
+
 // RoutesSince returns all the tenures, from a time on, of each service whose routes may have changed since a cursor.
 // Whole means that those are all services with routes. It moves the cursor past them. With withRoles, each middlebox has its roleRoutes too.
 func (t *Table) RoutesSince(seen *Cursor, from hop.Time, withRoles bool) (byService map[string][]RouteTenure, whole bool) {
@@ -127,7 +153,7 @@ func (t *Table) RoutesSince(seen *Cursor, from hop.Time, withRoles bool) (byServ
 	c := *seen
 	seen.RouteEvents, seen.RouteClaims = len(r.records), len(r.claims)
 	seen.LastRoutes = r.lastSeen(*seen) ^ roles
-	if whole = c.Read == 0 || c.RouteEvents > len(r.records) || c.RouteClaims > len(r.claims) || min(c.RouteEvents, c.RouteClaims) < 0 || r.lastSeen(c)^roles != c.LastRoutes; whole {
+	if whole = !r.reaches(c) || r.lastSeen(c)^roles != c.LastRoutes; whole {
 		c = Cursor{}
 		for s := range middleboxes {
 			services[s] = true

@@ -10,8 +10,8 @@ import (
 	"github.com/leasemap/leasemap/api"
 )
 
-// maxAdminCommandItems bounds the lists in an admin command, which has none that it knows.
-const maxAdminCommandItems = 1000
+// maxAdminCommandItems bounds the lists in an admin command. A region's ranges are the longest, and have a refusal of their own.
+const maxAdminCommandItems = 2 * api.MaxRegionRanges
 
 var errHeldUp = api.Errorf(api.CodeOverloaded,
 	"this node has just been paused, so the order may be an old one, and was not carried out; send it again")

@@ -22,8 +22,10 @@ const (
 	// maxBodyBytes fits api.MaxFlows IPv6 flows in indented JSON, at 300 bytes each.
 	// It bounds a body both as sent and after gzip.
 	maxBodyBytes = 32 << 20
-	// maxAdminCommandBytes bounds an operator's admin command, which is a name and a verb.
-	maxAdminCommandBytes = freeBytes
+	// maxAdminCommandBytes bounds an operator's admin command. The largest has api.MaxRegionRanges of IPv6, at up to 64 bytes each in
+	// indented JSON, and again in its ticket. Most are a name and a verb, which need no room.
+	maxAdminCommandBytes  = 160 << 10
+	adminCommandRoomBytes = 16 * maxAdminCommandBytes
 	// freeBytes of each body need no room, so a heartbeat always gets in. It is
 	// what net/http already spends on a connection's read buffer.
 	freeBytes = 4 << 10

@@ -24,7 +24,7 @@ func (s *server) signInRoutes() []*route {
 		method: http.MethodGet, path: api.SignInCallbackPath, raw: http.HandlerFunc(s.SignIn.Finish),
 		summary: "Take a browser back from the sign-in provider, and give it a session",
 	}, {
-		method: http.MethodPost, path: api.SignOutPath, post: s.postSignOut, room: newRoom(0, maxAdminCommandBytes, defaultPatience),
+		method: http.MethodPost, path: api.SignOutPath, post: s.postSignOut, room: newRoom(0, freeBytes, defaultPatience),
 		summary: "Have a browser forget its session", answer: api.Done{},
 	}}
 }
