@@ -239,7 +239,7 @@ func (r *reader) readManifest() error {
 		return err
 	}
 	if err != nil || header.Name != manifestName {
-		return errors.New("this is not a leasemap backup, or its start is damaged")
+		return fmt.Errorf("%w at its start, or this is not a leasemap backup", ErrDamaged)
 	}
 	var data bytes.Buffer
 	err = r.sums.add(manifestName, func(hash io.Writer) error {

@@ -53,6 +53,9 @@ func TestNoDamageChangesWhatIsRead(t *testing.T) {
 		for _, bad := range [][]byte{flipped, archive[:i]} {
 			if got, found, err := contents(bad); err != nil {
 				refused++
+				if _, err = Verify(bytes.NewReader(bad)); !errors.Is(err, ErrDamaged) && !strings.Contains(err.Error(), "use a newer leasemap") {
+					t.Fatalf("damage at byte %d is not called that: %v", i, err)
+				}
 			} else if !maps.Equal(got, want) || found != summary { // Only padding may differ.
 				t.Fatalf("damage at byte %d passed, and gave %v", i, got)
 			}
@@ -92,6 +95,25 @@ func TestBrokenDownloadLeavesTheEarlierBackup(t *testing.T) {
 	saved, _ := os.ReadFile(name)
 	if files, _ := os.ReadDir(dir); !bytes.Equal(saved, archive) || len(files) != 1 {
 		t.Errorf("%d bytes of %d are saved, in a directory of %v", len(saved), len(archive), files)
+	}
+}
+
+func TestABackupToALinkReplacesItsTarget(t *testing.T) {
+	dir := t.TempDir()
+	t.Chdir(dir)
+	if err := errors.Join(os.MkdirAll("disk/links", 0o700), os.Symlink("disk/links", "links"), os.Symlink("../real.tar", "links/second"),
+		os.Symlink("links/second", "first"), os.Symlink("loop", "loop")); err != nil {
+		t.Fatal(err)
+	}
+	for _, archive := range [][]byte{sample(t), build(t, version, "control/state", "shard-0/state")} { // The first makes the target.
+		_, err := Save("first", bytes.NewReader(archive))
+		saved, _ := os.ReadFile("disk/real.tar")
+		if _, linkErr := os.Readlink("first"); err != nil || linkErr != nil || !bytes.Equal(saved, archive) {
+			t.Errorf("the target has %d bytes of %d, with the errors %v and %v", len(saved), len(archive), err, linkErr)
+		}
+	}
+	if _, err := Save("loop", bytes.NewReader(sample(t))); err == nil {
+		t.Error("a link to itself was replaced")
 	}
 }
 

@@ -12,8 +12,12 @@ import (
 	"github.com/google/renameio/v2"
 )
 
-// Save durably replaces a file with an archive, unless that fails its checks.
+// Save durably replaces a file with an archive, unless that fails its checks. A symbolic link stays, and its target is replaced.
 func Save(name string, archive io.Reader) (Summary, error) {
+	name, err := followLinks(name)
+	if err != nil {
+		return Summary{}, err
+	}
 	dir, err := os.Open(filepath.Dir(name))
 	if err != nil {
 		return Summary{}, err
@@ -32,6 +36,29 @@ func Save(name string, archive io.Reader) (Summary, error) {
 		return summary, err
 	}
 	return summary, errors.Join(temp.CloseAtomicallyReplace(), dir.Sync())
+}
+
+// followLinks is filepath.EvalSymlinks for a file that need not exist yet.
+func followLinks(name string) (string, error) {
+	const maxLinks = 40 // As in Linux.
+	for range maxLinks {
+		dir, base := filepath.Split(name)
+		dir, err := filepath.EvalSymlinks(dir)
+		if err != nil {
+			return "", err
+		}
+		name = filepath.Join(dir, base)
+		if info, _ := os.Lstat(name); info == nil || info.Mode()&os.ModeSymlink == 0 {
+			return name, nil
+		}
+		if name, err = os.Readlink(name); err != nil {
+			return "", err
+		}
+		if !filepath.IsAbs(name) { // Join would cancel a ".." against a link.
+			name = dir + string(filepath.Separator) + name
+		}
+	}
+	return "", fmt.Errorf("%s is in a loop of symbolic links", name)
 }
 
 // Copy writes an archive as it checks it.
