@@ -138,3 +138,16 @@ func TestFlowsThatWereHeldBackAndAreGivenUpAreMarkedLost(t *testing.T) {
 	run(t, "imports", "abandon", source, "--to", s.Addr(0))
 	s.want(5, 5, "[] [flows_lost:true]")
 }
+
+func TestAnImportOfFutureFlowsDoesNotBegin(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	s := startSeries(t)
+	c := must(client.New(client.Config{Nodes: []string{s.Addr(0)}}))
+	defer c.Close()
+	future := time.Now().AddDate(1, 0, 0)
+	r := api.ImportRequest{Source: "import-a", Feed: "web-1", HoldAt: s.at(5), Imports: []api.Import{{Name: "a", Digest: "a", Feed: "web-1", Flows: 2, From: s.at(5), First: s.at(5), Last: future, To: future}}}
+	if err := c.Post(t.Context(), api.ImportsPath, r, nil); api.CodeOf(err) != api.CodeFutureTime {
+		t.Errorf("an import of next year's flows got %v", err)
+	}
+}

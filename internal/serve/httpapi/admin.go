@@ -75,13 +75,16 @@ func (s *server) askImports(p *params) (*gate, func() reply) {
 func (s *server) postImport(_ http.ResponseWriter, r *http.Request, b *body) reply {
 	var request api.ImportRequest
 	refusal := decode(b.data, &request, api.MaxImports)
-	return carryOut(r, cmp.Or(refusal, request.Check(), s.checkMayFinish(r, request.Imports)), request, s.Node.SubmitImport)
+	return carryOut(r, cmp.Or(refusal, request.Check(), s.checkMayFinish(r, &request)), request, s.Node.SubmitImport)
 }
 
-// checkMayFinish refuses imports whose records the token may not send, since their hold would never end.
-func (s *server) checkMayFinish(r *http.Request, imports []api.Import) *api.Error {
-	for scope, flows := range map[access.Scope]bool{access.Flows: true, access.Leases: false} {
-		if s.Credentials != nil && slices.ContainsFunc(imports, func(i api.Import) bool { return i.Flows > 0 == flows }) {
+// checkMayFinish refuses imports whose records the token may not send, since their hold would never end. Gaps and held flows speak of flows too.
+func (s *server) checkMayFinish(r *http.Request, request *api.ImportRequest) *api.Error {
+	has := func(flows bool) bool {
+		return slices.ContainsFunc(request.Imports, func(i api.Import) bool { return i.Flows > 0 == flows })
+	}
+	for scope, needed := range map[access.Scope]bool{access.Flows: has(true) || len(request.Gaps)+len(request.Held)+len(request.Settles) > 0, access.Leases: has(false)} {
+		if s.Credentials != nil && needed {
 			if _, refusal := s.admit(r, &route{scopes: []access.Scope{scope}}); refusal != nil {
 				return api.Errorf(refusal.Code, "an import of %v needs the %[1]v token, and one of both flows and leases the admin token", scope)
 			}

@@ -49,7 +49,11 @@ func TestAnImportThatItsTokenCouldNotFinishDoesNotBegin(t *testing.T) {
 		leases = `{"name":"import-a","feed":"f","digest":"a"}`
 		flows  = `{"name":"import-b","feed":"f","digest":"b","flows":1,"from":"2027-01-01T00:00:00Z","first":"2027-01-01T00:00:00Z","last":"2027-01-01T00:00:00Z","to":"2027-01-01T00:00:00Z"}`
 	)
-	for imports, allowed := range map[string]string{leases: "leases admin", flows: "flows admin", leases + "," + flows: "admin"} {
+	for imports, allowed := range map[string]string{
+		leases: "leases admin", flows: "flows admin", leases + "," + flows: "admin",
+		`],"finish":true,"gaps":[{"source":"probe","first":"2027-01-01T00:00:00Z","last":"2027-01-01T00:00:00Z","lost":5}`: "flows admin",
+		`],"finish":true,"settles":["a"`: "flows admin",
+	} {
 		for _, scope := range []access.Scope{access.Flows, access.Leases, access.Admin} {
 			token, err := access.ReadToken(filepath.Join(issued[0].Dir, scope.TokenFile()))
 			if err != nil {
