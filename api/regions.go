@@ -187,7 +187,7 @@ const LeaseRecordPath = "/v1/leases/export"
 // Each counts from when it took effect. Another region's service is named region:REGION/SERVICE.
 type LeaseRecord struct {
 	Region string `json:"region,omitempty"`
-	// From is where the claims are cut. Give it as from when asking for the next page.
+	// From is where the claims are cut, which is MaxRequestSpan before the range, since a request needs the owners since its start. Give it as from when asking for the next page.
 	From time.Time `json:"from"`
 	// SettledBefore is the time from which they may still change.
 	SettledBefore time.Time      `json:"settled_before"`

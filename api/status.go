@@ -32,6 +32,9 @@ type Status struct {
 	// ProxiesFrom is left out unless the cluster ran release 0.5.1 or earlier. In the windows before it, a proxy is
 	// followed to its one callee on any port that has no route.
 	ProxiesFrom time.Time `json:"proxies_from,omitzero"`
+	// UpgradedAt is left out unless the cluster ran release 0.6.0 or earlier. The requests and outages before it may have been
+	// counted by that release's rules. Until the upgrade is finalized, it moves with the clock.
+	UpgradedAt time.Time `json:"upgraded_at,omitzero"`
 	// Paused is true during the pause that follows an outage, in which no window becomes
 	// final, whatever the sources do. PausedUntil is about when it ends, if that is known.
 	Paused      bool      `json:"paused"`

@@ -86,13 +86,14 @@ If a cluster answered that an event came too late, add its `effective_from` to t
 
 `--claims FILE` has the JSON bodies of the requests of [epochs](../docs/addresses.md#epochs), in the order in which they were acknowledged. Add `effective_from` to each claim that came too late. If a listing left out a claim while its source had stopped, add to its last request the `settled_before` that the cluster had until then.
 
-With `--to`, it compares each final window from the files' first flow to their last with the cluster's, so the files must hold all that the cluster acknowledged for that time. It prints the rows whose flows or failed flows differ, and exits with 1 if there are any or if no window was compared. Windows from before the cluster's history are counted apart. So are those of an hour that it keeps as a whole, if the files cover only part of that and it has more flows; there, only rows in which it has fewer than the files differ. With `--wait`, every window must be final by then.
+With `--to`, it compares each final window from the files' first flow to their last with the cluster's, so the files must hold all that the cluster acknowledged for that time. It prints the rows whose flows or failed flows differ, and exits with 1 if there are any or if no window was compared. Windows from before the cluster's history are counted apart. So are those of an hour that it keeps as a whole, if the files cover only part of that and it has more flows; there, only rows in which it has fewer than the files differ. Possible calls are not compared where the cluster warns of late records, which add to those and hide them. Nor are they, or requests, before the status's `upgraded_at` if the files have access logs, since each release reads those by its own rules. The command counts the windows that differ so. With `--wait`, every window must be final by then.
 
 It also gives its own counts and leases to the cluster's judge, and lists the [outages](../docs/answers.md#failed-calls) that the flows show. If the windows are equal, `--to` then compares each final outage's times, counts and victims, and exits with 1 if any differs. That checks all that leads up to the judge and keeps its records, but not its rules. What the files alone don't decide is counted apart:
 
 | Not compared | Because |
 |---|---|
 | Any outage, if the cluster has earlier flows, or keeps the first window by the hour | Those set what is usual |
+| Those that began before `upgraded_at`, or share time with such a one of their service | An earlier release's judge may have dated them |
 | A service's, from the first that is not final, is `unrelayed` or is `not_seen_to_recover` | Those depend on which probes were silent |
 | Those of a service that an access log names, that has been unready, or that is at a front whose route is in doubt | Only flows and leases are judged again |
 | The `slow` ones of a service with a `slow-after` setting | Nothing records when it was set |

@@ -18,6 +18,7 @@ func newLeasesCommand() *cobra.Command {
 		Use:   "export",
 		Short: "Write the owners and routes that a cluster went by, for recompute",
 		Long: `Write the owners and routes that a cluster went by in a range, as a file for "recompute --claims".
+It has the hour before the range too, in which a logged request may have begun.
 
 Each counts from the time that it took effect, and ends where a retirement ended it. A service of
 another region is named region:REGION/SERVICE, and that region's addresses without an owner region:REGION.`,

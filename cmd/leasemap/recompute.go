@@ -109,7 +109,7 @@ func compareWithCluster(cmd *cobra.Command, cluster *clusterFlags, m *recompute.
 	if err != nil {
 		return err
 	}
-	m.MatchingFrom, m.ProxiesFrom = status.MatchingFrom, status.ProxiesFrom
+	m.MatchingFrom, m.ProxiesFrom, m.UpgradedAt = status.MatchingFrom, status.ProxiesFrom, status.UpgradedAt
 	result, err := m.ResultWith(cmd.Context(), set)
 	if err != nil {
 		return err

@@ -91,6 +91,9 @@ func (e *Engine) status(r *reading) *api.Status {
 		if r.view.ProxiesFrom > 0 {
 			s.ProxiesFrom = r.view.ProxiesFrom.UTC()
 		}
+		if r.view.UpgradedAt > 0 {
+			s.UpgradedAt = r.view.UpgradedAt.UTC()
+		}
 		if r.view.MatchingFrom > 0 {
 			s.MatchingFrom = r.view.MatchingFrom.UTC()
 		}

@@ -129,7 +129,7 @@ func recorded(t *testing.T, s *side, from, to hop.Time) (all []api.Claim, larges
 				all = appendJoined(all, c, to.UTC())
 			}
 		}
-		if largest, after = max(largest, count), page.Next; after == "" {
+		if largest, from, after = max(largest, count), hop.At(page.From), page.Next; after == "" {
 			return all, largest
 		}
 	}
@@ -169,6 +169,21 @@ func TestNoBoundOnPagesChangesARecord(t *testing.T) {
 				t.Errorf("in small pages it is\n%v\nand in one\n%v", got, want)
 			}
 		})
+	}
+}
+
+func TestARecordHasEveryOwnerThatARecomputationNeeds(t *testing.T) {
+	hour := second(0).UTC().Truncate(time.Hour)
+	s, at := &side{table: lease.NewTable(nil, "")}, func(minutes time.Duration) time.Time { return hour.Add(minutes * time.Minute) }
+	s.apply(&api.LeaseRequest{Source: "scheduler", Events: []api.Event{
+		{Kind: api.Acquire, Time: at(-30), End: at(-1), Address: host(1), Workload: "old", Service: "old"},
+		{Kind: api.Acquire, Time: at(-1), End: at(10), Address: host(1), Workload: "web", Service: "web"},
+	}})
+	for name, expired := range map[string]hop.Time{"a request that began before the range": 0, "the first hour of history": hop.At(at(30))} {
+		s.view.Settings.DeletedBefore = expired
+		if got, _ := recorded(t, s, hop.At(hour), hop.At(at(60))); len(got) != 2 || !got[0].Sure.From.Equal(at(-30)) {
+			t.Errorf("for %s it has %+v", name, got)
+		}
 	}
 }
 

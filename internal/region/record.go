@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/address"
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
@@ -62,12 +63,17 @@ type recorder struct {
 }
 
 // Record returns a page of the owners and routes that a cluster goes by in [from, to). Unlike Export, it has the peers' too.
+// The first page reaches back as far as a request of that range may have begun, and each gives the from of the next.
 func Record(view *control.View, table *lease.Table, from, to hop.Time, after string) (*api.LeaseRecord, *api.Error) {
 	cursor, ok := parseRecordCursor(after)
 	if !ok {
 		return nil, api.Errorf(api.CodeInvalid, "after is not the next of an earlier page")
 	}
-	r := recorder{table: table, from: max(from, view.ExpiredBefore(), 1), to: to, room: pageBytes, byNetwork: map[string][]api.Claim{}}
+	if after == "" {
+		from = from.Add(-api.MaxRequestSpan)
+	}
+	oldest := shard.RetentionOf(view).Start.Start().Add(-api.MaxRequestSpan) // The table keeps two hours more than retention.
+	r := recorder{table: table, from: max(from, oldest, 1), to: to, room: pageBytes, byNetwork: map[string][]api.Claim{}}
 	next, err := r.fill(cursor)
 	if err != nil {
 		return nil, api.Errorf(api.CodeUnavailable, "%v", err)

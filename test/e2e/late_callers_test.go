@@ -57,3 +57,25 @@ func TestNoAnswerLacksALateCallerInSilence(t *testing.T) {
 		}
 	}
 }
+
+func TestAPossibleCallerThatOnlyALateWitnessShowsComesWithAWarning(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	c, start := startCluster(t), hoursAgo(2)
+	end, job, db := start.Add(time.Minute), netip.MustParseAddrPort("10.0.0.1:1"), netip.MustParseAddrPort("10.0.0.2:80")
+	ok[api.LeaseResponse](c, "/v1/leases", api.LeaseRequest{Source: "scheduler", CompleteBefore: end, Events: []api.Event{
+		{Kind: api.Acquire, Time: start, Address: job.Addr(), Workload: "job", Service: "job"},
+		{Kind: api.Acquire, Time: start, Address: db.Addr(), Workload: "db", Service: "db"},
+	}})
+	ok[api.FlowResponse](c, "/v1/flows", api.FlowRequest{Source: "probe", Run: "r", Seq: 1, CompleteBefore: end, Flows: []api.Flow{{Time: start, Src: db, Dst: job, Kind: api.KindWitness}}})
+	warns := func(a api.EdgesAnswer) bool {
+		return slices.ContainsFunc(a.Warnings, func(w api.Warning) bool { return w.Code == api.WarnLateFlows })
+	}
+	if a := c.edges(start, end, final); warns(a) || len(a.PossibleCallers) != 1 {
+		t.Errorf("with nothing late, got %+v", a)
+	}
+	c.call("/v1/flows", api.FlowRequest{Source: "slow", Run: "r", Seq: 1, Last: true, Flows: []api.Flow{{Time: start, Src: job, Dst: db, Kind: api.KindWitness}}})
+	if a := c.edges(start, end, func(a api.EdgesAnswer) bool { return len(a.PossibleCallers) == 2 }); !warns(a) {
+		t.Errorf("with a late witness, got %+v", a)
+	}
+}

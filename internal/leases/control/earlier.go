@@ -310,3 +310,11 @@ func (c *core) unvouchStray(s *leaseSource, r *leaseRequest, since lease.Extent)
 		c.unvouchToo(s, c.table.Unconfirmable(events, s.Name, hop.Forever-1))
 	}
 }
+
+// upgradedAt is View.UpgradedAt. Until the upgrade is finalized it is past the latest flow that a node can have taken.
+func (s *state) upgradedAt() hop.Time {
+	if s.beforeTurns() && (s.started() || s.Restored) {
+		return s.Clock.Add(s.Settings.FutureLimit).Window().End()
+	}
+	return s.UpgradedAt
+}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/codec"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
@@ -294,6 +295,20 @@ func TestWindowsThatClosedBeforeTheUpgradeToTargetsGetNone(t *testing.T) {
 		if s.want(900, 900); before != want || s.view().TargetsFrom != want {
 			t.Errorf("from version %d, targets begin at %d and then at %d", rules, before, s.view().TargetsFrom)
 		}
+	}
+}
+
+func TestOnlyAClusterThatHadTheRulesOfVersion8SaysWhenItWasUpgraded(t *testing.T) {
+	s := newScenario(t)
+	if s.states("a", 500); s.view().UpgradedAt != 0 {
+		t.Errorf("a new cluster was upgraded at %d", s.view().UpgradedAt)
+	}
+	s = newScenarioAt(t, compat.First)
+	s.states("a", 500)
+	latest, during := s.Clock.Add(s.Settings.FutureLimit), s.view().UpgradedAt
+	s.version = compat.Second
+	if s.states("a", 900); during <= latest || s.view().UpgradedAt != during {
+		t.Errorf("flows may be as late as %d, and it was upgraded at %d and then at %d", latest, during, s.view().UpgradedAt)
 	}
 }
 

@@ -59,6 +59,8 @@ type View struct {
 	MatchingFrom hop.Time
 	// ProxiesFrom is the time from which a proxy is followed only as declared. Earlier windows may have flows that release 0.5.1 counted, and keep its rule.
 	ProxiesFrom hop.Time
+	// UpgradedAt is past all that the cluster can have counted or judged by the rules of release 0.6.0, or 0 if it never had those.
+	UpgradedAt hop.Time
 	// FinalBefore is the least that the active logs have closed.
 	FinalBefore hop.Time
 	// Caps keep the windows with parked flows from being published as settled or final. See Published.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -29,6 +30,9 @@ type Comparison struct {
 	// Partial counts those in an hour that the cluster keeps as a whole, if that reaches past the result and has more flows.
 	// Only the rows in which it has fewer differ there.
 	Partial int
+	// Late counts the compared windows whose possible calls differ, where the cluster has taken records that came too late to be in the files.
+	// Reread counts those from before an upgrade that differ only in what access logs show, which each release reads by its own rules.
+	Late, Reread int
 	// Differences has a line for each row that differs, with its window.
 	Differences []string
 }
@@ -39,7 +43,7 @@ type Comparison struct {
 func (r Result) Compare(ctx context.Context, cluster Cluster) (Comparison, error) {
 	var c Comparison
 	first, end := r.Span()
-	at := first
+	at, hasLogs := first, slices.ContainsFunc(r, func(w Window) bool { return len(w.Requests) > 0 })
 	for rest := r; len(rest) > 0; {
 		to := rest[0].Start
 		if !to.After(at) {
@@ -58,7 +62,14 @@ func (r Result) Compare(ctx context.Context, cluster Cluster) (Comparison, error
 		if partial {
 			got = got.atMost(want) // The rest of the hour can only add to a row.
 		}
-		for _, line := range want.Diff(got) {
+		lines, possible, logs := want.diffFlows(got), want.diffPossible(got), want.diffLogs(got)
+		if hasLogs && rest[0].BeforeUpgrade && len(possible)+len(logs) > 0 { // A log has witnesses too.
+			c.Reread, possible, logs = c.Reread+1, nil, nil
+		}
+		if len(possible) > 0 && slices.ContainsFunc(covered.Warnings, func(w api.Warning) bool { return w.Code == api.WarnLateFlows }) {
+			c.Late, possible = c.Late+1, nil
+		}
+		for _, line := range slices.Concat(lines, possible, logs) {
 			c.Differences = append(c.Differences, covered.From.UTC().Format(time.RFC3339)+" "+line)
 		}
 		for at = covered.To; len(rest) > 0 && rest[0].Start.Before(at); rest = rest[1:] {
@@ -103,6 +114,7 @@ func ask(ctx context.Context, cluster Cluster, from, to time.Time) (Counts, api.
 	if err == nil && (hops.To.Before(to) || !edges.From.Equal(hops.From) || !edges.To.Equal(hops.To)) {
 		err = fmt.Errorf("the cluster's answers about %s cover different ranges; compare again", from.Format(time.RFC3339))
 	}
+	hops.Warnings = slices.Concat(hops.Warnings, edges.Warnings)
 	return FromAnswers(hops, edges), hops.Coverage, hops.IsFinal() && edges.IsFinal(), err
 }
 

@@ -50,3 +50,38 @@ func TestPartOfAnHourThatIsKeptWholeIsNoDifference(t *testing.T) {
 		}
 	}
 }
+
+// An amended cluster changes its answers about edges.
+type amended struct {
+	replay
+	amend func(*api.EdgesAnswer)
+}
+
+func (c amended) Edges(ctx context.Context, q client.Query) (api.EdgesAnswer, error) {
+	a, err := c.replay.Edges(ctx, q)
+	c.amend(&a)
+	return a, err
+}
+
+func TestOnlyAWarningOfLateRecordsExcusesAPossibleCall(t *testing.T) {
+	files := play(strings.Split(fleet+"flow 5 1 2", "; "))
+	for code, late := range map[api.WarningCode]int{api.WarnLateFlows: 1, api.WarnUncountedCalls: 0} {
+		got, err := files.Compare(t.Context(), amended{replay{files, WindowLength, at("120")}, func(a *api.EdgesAnswer) {
+			a.PossibleCallers, a.Warnings = []api.PossibleCaller{{Caller: "job", Callee: "db", Reason: api.Witnessed}}, []api.Warning{{Code: code}}
+		}})
+		if err != nil || got.Late != late || min(len(got.Differences), 1) != 1-late {
+			t.Errorf("with %s, got %+v, %v", code, got, err)
+		}
+	}
+}
+
+func TestAnUpgradeExcusesEarlierRequestsAndNoFlow(t *testing.T) {
+	for _, before := range []bool{true, false} {
+		files, cluster := play(strings.Split(fleet+"flow 5 1 2", "; ")), play(strings.Split(fleet+"flow 5 1 2; flow 6 1 2", "; "))
+		files[0].BeforeUpgrade, files[0].Requests[LoggedCall{Edge: Edge{Caller: "job", Callee: "db"}}] = before, 1
+		got, err := files.Compare(t.Context(), replay{cluster, WindowLength, at("120")})
+		if text := strings.Join(got.Differences, "\n"); err != nil || (got.Reread == 1) != before || strings.Contains(text, "requests") == before || !strings.Contains(text, "hop") {
+			t.Errorf("before the upgrade: %v; got %+v, %v", before, got, err)
+		}
+	}
+}

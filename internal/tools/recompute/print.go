@@ -26,6 +26,12 @@ func (c Comparison) Print(w io.Writer) {
 	if c.Partial > 0 {
 		fmt.Fprintf(w, "Windows in an hour that the files cover only in part, and so not compared: %d.\n", c.Partial)
 	}
+	if c.Late > 0 {
+		fmt.Fprintf(w, "Windows with late records, whose possible calls were not compared: %d.\n", c.Late)
+	}
+	if c.Reread > 0 {
+		fmt.Fprintf(w, "Windows from before the upgrade whose requests differ, as an earlier release may have read the logs otherwise: %d.\n", c.Reread)
+	}
 	if c.NotFinal > 0 {
 		fmt.Fprintf(w, "Windows not final yet, and so not compared: %d.\n", c.NotFinal)
 	}

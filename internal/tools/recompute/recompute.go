@@ -82,6 +82,8 @@ type scopedFlow struct {
 type Map struct {
 	// MatchingFrom and ProxiesFrom are those of api.Status, for a cluster that has windows of release 0.5.1 or earlier.
 	MatchingFrom, ProxiesFrom time.Time
+	// UpgradedAt is that of api.Status, for a cluster that has run release 0.6.0 or earlier.
+	UpgradedAt time.Time
 	// CountPorts, if it is set before the first flow, keeps what ByPort needs.
 	CountPorts bool
 

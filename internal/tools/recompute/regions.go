@@ -90,7 +90,7 @@ func (r Result) ByFleetNames() Result {
 		for call, requests := range w.Requests {
 			c.addLogged(LoggedCall{edge(call.Edge), call.Relay}, api.Logged{Requests: requests, Errors: w.Errors[call]})
 		}
-		renamed[i] = Window{w.Start, c}
+		renamed[i] = Window{w.Start, c, w.BeforeUpgrade}
 	}
 	return renamed
 }

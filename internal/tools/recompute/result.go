@@ -147,6 +147,8 @@ func (c Counts) Flows() int64 {
 type Window struct {
 	Start time.Time
 	Counts
+	// BeforeUpgrade says that it starts before the map's UpgradedAt.
+	BeforeUpgrade bool
 }
 
 // A Result is the windows that have flows, in order.
@@ -218,10 +220,17 @@ func Sorted[R Row](rows map[R]int64) []R {
 // Diff returns a line for each row whose flows in got are not those in c, and for
 // each whose failed flows are not.
 func (c Counts) Diff(got Counts) []string {
+	return slices.Concat(c.diffFlows(got), c.diffPossible(got), c.diffLogs(got))
+}
+
+func (c Counts) diffFlows(got Counts) []string {
 	return slices.Concat(diff("hop", c.Hops, got.Hops), diff("edge", c.Edges, got.Edges), diff("relay", c.Relays, got.Relays),
 		diff("failed flows of hop", c.FailedHops, got.FailedHops), diff("failed flows of edge", c.FailedEdges, got.FailedEdges),
-		diff("failed flows of relay", c.FailedRelays, got.FailedRelays), c.diffPossible(got),
-		diff("requests of", c.Requests, got.Requests), diff("errors of", c.Errors, got.Errors))
+		diff("failed flows of relay", c.FailedRelays, got.FailedRelays))
+}
+
+func (c Counts) diffLogs(got Counts) []string {
+	return slices.Concat(diff("requests of", c.Requests, got.Requests), diff("errors of", c.Errors, got.Errors))
 }
 
 func diff[R Row](kind string, want, got map[R]int64) []string {

@@ -67,9 +67,20 @@ func (s Scene) Calls() (calls []Call) {
 		if call.Flows, call.Onward = flows, s.onward(end); h.failed {
 			call.Failed = flows
 		}
+		if s.refusedByProxy(h) {
+			call.Onward = []Stop{{Service: h.callee.service, Role: api.RoleProxy}}
+		}
 		calls = append(calls, call)
 	}
 	return calls
+}
+
+// refusedByProxy reports whether a hop enters a proxy that only its own hops lead on from, and that took none of its flows.
+func (s Scene) refusedByProxy(h wireHop) bool {
+	at := stop{h.callee, h.port}
+	_, routed := s.c.routed(at)
+	_, proxied := s.c.proxied(at)
+	return proxied && !routed && !s.c.accepted(h)
 }
 
 // onward follows routes and proxies from a stop. A loop leads nowhere.

@@ -1,6 +1,7 @@
 package rejudge
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -51,7 +52,7 @@ func Compare(ctx context.Context, cluster Cluster, m *recompute.Map, result reco
 		to = got.FinalBefore
 	}
 	judged := Judge(m, result, to, region)
-	judged.MayLag = true
+	judged.MayLag, judged.UpgradedAt = true, m.UpgradedAt
 	return judged.Diff(got.Outages), nil
 }
 
@@ -73,13 +74,14 @@ func (j Judgement) Diff(got []api.Outage) (c Comparison) {
 			doubted[at] = o.Since
 		}
 	}
+	earlier := j.earlierOutages(got)
 	seen := map[string]bool{}
 	lines := func(outages []api.Outage) (all []string) {
 		for i := range outages {
 			o := &outages[i]
 			end, has := doubted[detector{o.Service, o.ClosedPort}]
 			over := !o.Until.IsZero() && !o.Until.After(j.Before) && (!has || !o.Until.After(end))
-			compared := !j.unsure[o.Service] && over
+			compared := !j.unsure[o.Service] && over && !earlier(o)
 			if seen[o.ID] = seen[o.ID] || compared; compared {
 				all = append(all, describe(o)...)
 			}
@@ -96,6 +98,19 @@ func (j Judgement) Diff(got []api.Outage) (c Comparison) {
 	}
 	c.Skipped = len(seen) - c.Compared
 	return c
+}
+
+// earlierOutages returns a test of whether an earlier release's judge may have had an outage. That is so if it began before
+// the upgrade, or shares time with one of its service that did, since the two judges date an outage differently.
+func (j Judgement) earlierOutages(got []api.Outage) func(*api.Outage) bool {
+	before := map[string]time.Time{}
+	earlier := func(o *api.Outage) bool { return o.Since.Before(j.UpgradedAt) || o.Since.Before(before[o.Service]) }
+	for _, o := range slices.SortedFunc(slices.Values(slices.Concat(j.Outages, got)), func(a, b api.Outage) int { return a.Since.Compare(b.Since) }) {
+		if until := cmp.Or(o.Until, j.Before); earlier(&o) && until.After(before[o.Service]) {
+			before[o.Service] = until
+		}
+	}
+	return earlier
 }
 
 // only returns the lines that a sorted list lacks.

@@ -27,6 +27,8 @@ type Judgement struct {
 	Before  time.Time
 	// MayLag says that a cluster's judge may have yet to reach Before, so that its provisional outages are no difference.
 	MayLag bool
+	// UpgradedAt, unless zero, is the time before which a cluster may have judged by an earlier release's rules.
+	UpgradedAt time.Time
 	// unsure has the services whose outages rest on more than those and leases: on an upstream's backends, on readiness, or on a route that is in doubt.
 	unsure map[string]bool
 }

@@ -78,3 +78,33 @@ func TestOnlyWhatFlowsDecideIsADifference(t *testing.T) {
 		t.Errorf("with readiness: %+v", diff)
 	}
 }
+
+func TestCallsThatAProxyRefusedAreNoOutageOfItsNewBackend(t *testing.T) {
+	m, ends := recompute.New(), map[string]netip.AddrPort{}
+	m.CountPorts = true
+	for i, name := range []string{"web", "job", "proxy", "old", "db"} {
+		ends[name] = netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(i + 1)}), 80)
+		role := map[string]api.Role{"proxy": api.RoleProxy}[name]
+		m.AddEvent(api.Event{Kind: api.Acquire, Time: start, Address: ends[name].Addr(), Workload: name, Service: name, Role: role}, time.Time{})
+	}
+	for n := range 60 {
+		m.AddFlow(api.Flow{Time: window(n), Src: ends["web"], Dst: ends["proxy"]})
+		m.AddFlow(api.Flow{Time: window(n), Src: ends["proxy"], Dst: ends[map[bool]string{true: "old", false: "db"}[n < 12]]})
+		for i := 0; n >= 12 && i < 25; i++ {
+			m.AddFlow(api.Flow{Time: window(n), Src: ends["job"], Dst: ends["proxy"], Failed: n == 12})
+		}
+	}
+	if got := Judge(m, m.Result(), window(60), "").Outages; len(got) != 1 || got[0].Service != "proxy" {
+		t.Errorf("the outages are %+v", got)
+	}
+}
+
+func TestOutagesThatAnEarlierReleaseMayHaveJudgedAreNoDifference(t *testing.T) {
+	for upgrade, want := range map[int][2]int{4: {2, 2}, 5: {1, 0}, 10: {1, 0}, 16: {0, 0}} {
+		j, got := judged(), judged().Outages
+		j.UpgradedAt, got[1].Since = window(upgrade), window(4)
+		if diff := j.Diff(got); diff.Compared != want[0] || min(len(diff.Differences), 2) != want[1] {
+			t.Errorf("upgraded in window %d: %+v", upgrade, diff)
+		}
+	}
+}
