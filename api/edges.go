@@ -110,7 +110,7 @@ type Edge struct {
 	Failed int64 `json:"failed"`
 	// An edge that only access logs show has no Flows. Requests count for Provisional, Confirmed and the times too.
 	Logged
-	// NoBackend is the part of Errors that ended at the middlebox, which had no backend in the callee's upstream.
+	// NoBackend is the part of Errors that ended at the middlebox or the caller's sidecar, which had no backend in the callee's upstream.
 	NoBackend int64 `json:"no_backend,omitempty"`
 	// RequestRate is the Requests a second, over the watched time and any more from the first to the last.
 	RequestRate float64 `json:"request_rate,omitempty"`

@@ -93,6 +93,22 @@ About 170 odd requests were played through HAProxy 2.6, nginx 1.22 and Traefik 3
 
 A reply that HAProxy replaces (`LH`) stays the backend's, since its own status is not logged. Envoy and Traefik don't show whether a client that left had sent its whole body, unless Traefik keeps `Content-Length`.
 
+### An error with no backend is charged once
+
+It is stored for the owner of the address that its client called, and the judge adds it to its upstream's last backends. Only a middlebox's was taken back, so a sidecar's counted twice, or for two services.
+The row by upstream did not say whose address a sidecar's client had called. From cluster version 9 it does, and the judge takes the error back from there.
+
+| Option | Verdict |
+|---|---|
+| The reader leaves out the upstream, or the address | Senders other than the reader stay wrong, and an import knows a request by both |
+| The judge matches a client's errors by their counts | With two faults it takes back the wrong one's, and so loses a page |
+| A grade for such errors | Exact also for a virtual IP with several ports, but every reader of grades changes |
+| **The row by upstream names the owner** | Chosen. Of a virtual IP's ports the judge takes the one with the fewest errors that will do |
+
+All sidecars share one log, so their upstream is hashed with the IP that was called. The first version hashed its network too, whose number a late lease can change: the generated test of moves caught that.
+While an upstream has such errors it keeps its backends, and those that serve in a window are spared if any does not.
+An answer moves a sidecar's errors to another edge only if the called address leads to one service. That edge has no `via`, so `recompute` checks such errors by their caller's sum.
+
 ## Replies that break off
 
 nginx 1.22 was run with backends that closed, reset and stalled after a good status, with fixed and chunked lengths, buffered and not.
@@ -205,7 +221,7 @@ Each line becomes a **request**: a client called a backend through a middlebox, 
 
 - It counts in the window in which it ended, so that a timeout shows as failing now. An end is unattributed if its owner changed while the request ran.
 - An edge has `requests` and `errors` where a log shows them. One that only a log shows has `flows: 0`, and the middlebox in `via`.
-- An error that found no backend is on the edge to its upstream's service, which counts it in `no_backend` too. That service must be the only one that the upstream had in the range and the hour before, or the day before if it had none in that hour. Otherwise, or if the client is a middlebox, the error stays on the row that ends at the middlebox. Either way it is in the failing rows of the upstream's last backends.
+- An error that found no backend is on the edge to its upstream's service, which counts it in `no_backend` too. So is a sidecar's. That service must be the only one that the upstream had in the range and the hour before, or the day before if it had none in that hour. Otherwise, or if the client is a middlebox, the error stays on the row that ends at the middlebox. Either way it is in the failing rows of the upstream's last backends.
 - A pair is failing if its requests or its flows are. Where there are no requests, leasemap sees connections, and not errors or slowness.
 - A log never removes a possible caller, since an open connection has no line yet. One whose logged requests all went to other backends is `unlikely`, and is folded away, unless it has more flows to the middlebox than its requests account for. A stream can still hide among many short requests.
 - If an inner proxy logs the client from X-Forwarded-For, the outer one's requests from that client end at the inner one. So each reaches its backend once, if both logs have that client in the window.

@@ -9,25 +9,35 @@ import (
 	"github.com/leasemap/leasemap/internal/count/shard"
 )
 
-// A request that found no backend is stored as ending at its middlebox. Invariant: if its upstream has had just one
+// A request that found no backend is stored as ending at the address that its client called. Invariant: if its upstream has had just one
 // service for a backend, every reading of requests has it on the edge to that one instead, and so has it once.
 
 // upstreamSearches are the spans before a range in which an upstream's backends are sought, until it has had one.
 var upstreamSearches = []hop.Window{shard.LookBack, history.Day}
 
-// An upstream is a group of backends in one middlebox's log.
+// An upstream is a group of backends in one middlebox's log. That of sidecars and of proxies with no lease is hop.Unattributed.
 type upstream struct {
 	middlebox hop.ServiceID
 	id        collapse.Target
 }
 
-func upstreamOf(unserved *shard.Edge) upstream {
-	return upstream{unserved.Pair.Callee(), unserved.Target}
+func (p *plan) upstreamOf(unserved *shard.Edge) upstream {
+	if called := unserved.Pair.Callee(); p.isMiddlebox(called) {
+		return upstream{called, unserved.Target}
+	}
+	return upstream{hop.Unattributed, unserved.Target}
 }
 
-// A diversion takes some errors from the edge that ends at their middlebox to the one that they were meant for.
+// A pool has an upstream's backends, and the middlebox that their requests pass, if any.
+type pool struct {
+	backends []hop.ServiceID
+	via      collapse.Via
+}
+
+// A diversion takes the errors of an unserved row from the pair that has them to the edge that they were meant for.
 type diversion struct {
-	from shard.PairPath
+	row  shard.PairPath
+	from shard.Pair
 	to   shard.Edge
 }
 
@@ -52,22 +62,50 @@ func (e *Engine) findDiversions(r *reading, done func([]diversion)) {
 		return
 	}
 	e.readMore(r, []plan{r.ofUpstreams(collapse.Unserved)}, func(unserved *reading) {
-		rows := slices.DeleteFunc(unserved.edges(nil), func(e shard.Edge) bool { return !r.isMiddlebox(e.Pair.Callee()) })
-		e.findBackends(r, rows, upstreamSearches, map[upstream][]hop.ServiceID{}, func(backends map[upstream][]hop.ServiceID) {
+		rows := unserved.edges(nil)
+		e.findBackends(r, rows, upstreamSearches, map[upstream]pool{}, func(pools map[upstream]pool) {
 			var found []diversion
-			for _, row := range rows {
-				to, middlebox := backends[upstreamOf(&row)], row.Pair.Callee()
-				if len(to) != 1 || to[0] == middlebox || !r.question.AsksCallee(middlebox) && !r.question.AsksCallee(to[0]) {
-					continue
+			for i := range rows {
+				if d, ok := r.diversionOf(&rows[i], pools[r.upstreamOf(&rows[i])]); ok {
+					found = append(found, d)
 				}
-				found = append(found, diversion{shard.PairPath{Pair: row.Pair, Via: row.Via, Target: row.Target}, shard.Edge{
-					Pair: shard.NewPair(row.Pair.Caller(), to[0]), Via: collapse.NewVia(middlebox), Counts: row.Counts,
-					Unresolved: r.isMiddlebox(to[0]), Confirmed: row.Confirmed, LastKnown: row.LastKnown,
-				}})
 			}
 			done(found)
 		})
 	})
+}
+
+// diversionOf reports whether an unserved row has one that bears on the reading. A virtual IP's errors are on the edge to its backend, and stay where they are if it has several.
+func (r *reading) diversionOf(row *shard.Edge, meant pool) (diversion, bool) {
+	caller, from := row.Pair.Caller(), row.Pair.Callee()
+	if beyond := r.table.Backends(from, row.First.Start(), row.Last.End()); len(beyond) > 0 && !r.isMiddlebox(from) {
+		if from = beyond[0]; len(beyond) > 1 {
+			return diversion{}, false
+		}
+	}
+	if len(meant.backends) != 1 || meant.backends[0] == from || !r.question.AsksCallee(from) && !r.question.AsksCallee(meant.backends[0]) {
+		return diversion{}, false
+	}
+	return diversion{shard.PairPath{Pair: row.Pair, Via: row.Via, Target: row.Target}, shard.NewPair(caller, from), shard.Edge{
+		Pair: shard.NewPair(caller, meant.backends[0]), Via: meant.via, Counts: row.Counts,
+		Unresolved: r.isMiddlebox(meant.backends[0]), Confirmed: row.Confirmed, LastKnown: row.LastKnown,
+	}}, true
+}
+
+// shows reports whether a diversion's errors are still in the reading's answer.
+func (r *reading) shows(d *diversion) bool {
+	return d.to.Via != "" || r.question.AsksCallee(d.to.Pair.Callee())
+}
+
+// diverted returns the reading's total once some errors of a diversion have moved.
+func (r *reading) diverted(total hop.Count, d *diversion, errors hop.Count) hop.Count {
+	switch {
+	case !r.question.AsksCallee(d.from.Callee()):
+		return total.Plus(errors)
+	case !r.shows(d):
+		return withoutErrors(total, errors)
+	}
+	return total
 }
 
 // ofUpstreams returns the plan of the same range and callers for rows by upstream.
@@ -79,38 +117,41 @@ func (p plan) ofUpstreams(records collapse.Records) plan {
 }
 
 // findBackends adds those of the upstreams of some unserved rows. It goes on to the next span for the rows before which there was none.
-func (e *Engine) findBackends(r *reading, rows []shard.Edge, spans []hop.Window, backends map[upstream][]hop.ServiceID, done func(map[upstream][]hop.ServiceID)) {
+func (e *Engine) findBackends(r *reading, rows []shard.Edge, spans []hop.Window, pools map[upstream]pool, done func(map[upstream]pool)) {
 	if len(rows) == 0 || len(spans) == 0 {
-		done(backends)
+		done(pools)
 		return
 	}
 	var middleboxes ends
 	for i := range rows {
-		middleboxes.callees = append(middleboxes.callees, rows[i].Pair.Callee())
+		middleboxes.callees = append(middleboxes.callees, r.upstreamOf(&rows[i]).middlebox)
+	}
+	if slices.Contains(middleboxes.callees, hop.Unattributed) { // A sidecar's rows pass nothing.
+		middleboxes = ends{}
 	}
 	p := r.ofUpstreams(collapse.Served).between(middleboxes)
 	p.question.From = r.back(r.question.From, spans[0])
 	e.readMore(r, []plan{p}, func(served *reading) {
-		all, since := map[upstream][]hop.ServiceID{}, map[upstream]hop.Window{}
+		all, since := map[upstream]pool{}, map[upstream]hop.Window{}
 		for _, row := range served.edges(nil) {
-			if row.Via == "" {
-				continue
+			u, backend := upstream{hop.Unattributed, row.Target}, row.Pair.Callee()
+			if row.Via != "" {
+				u.middlebox = row.Via.At(0)
 			}
-			u, backend := upstream{row.Via.At(0), row.Target}, row.Pair.Callee()
 			if beyond := r.table.Backends(backend, row.First.Start(), row.Last.End()); len(beyond) == 1 && !r.isMiddlebox(backend) {
 				backend = beyond[0]
 			}
 			if first, seen := since[u]; !seen || row.First < first {
 				since[u] = row.First
 			}
-			all[u] = union([][]hop.ServiceID{all[u], {backend}})
+			all[u] = pool{union([][]hop.ServiceID{all[u].backends, {backend}}), max(all[u].via, row.Via)}
 		}
 		rest := slices.DeleteFunc(slices.Clone(rows), func(row shard.Edge) bool {
-			u := upstreamOf(&row)
-			backends[u] = all[u]
-			return len(all[u]) > 0 && since[u] <= r.question.From
+			u := r.upstreamOf(&row)
+			pools[u] = all[u]
+			return len(all[u].backends) > 0 && since[u] <= r.question.From
 		})
-		e.findBackends(r, rest, spans[1:], backends, done)
+		e.findBackends(r, rest, spans[1:], pools, done)
 	})
 }
 
@@ -119,11 +160,13 @@ func (r *reading) divert(found []diversion) {
 	if len(found) == 0 {
 		return
 	}
-	edges, moved := r.edges(nil), make([][]shard.Edge, len(found))
-	for i, d := range found {
-		moved[i] = []shard.Edge{d.to}
-		ways := waysOf(edges, d.from.Pair)
-		if at := slices.IndexFunc(ways, func(e shard.Edge) bool { return e.Via == "" && e.Unresolved }); at >= 0 {
+	edges, moved := r.edges(nil), make([][]shard.Edge, 0, len(found))
+	for _, d := range found {
+		if r.shows(&d) {
+			moved = append(moved, []shard.Edge{d.to})
+		}
+		ways := waysOf(edges, d.from)
+		if at := slices.IndexFunc(ways, func(e shard.Edge) bool { return e.Via == "" && e.Unresolved == r.isMiddlebox(d.from.Callee()) }); at >= 0 {
 			subtractErrors(&ways[at].Counts, d.to.Counts)
 		}
 	}
@@ -153,13 +196,13 @@ func withoutErrors(c, errors hop.Count) hop.Count {
 func (e *Engine) divertSeries(r *reading, found []diversion, done func()) {
 	q := &r.question
 	n := q.Points()
-	slices.SortFunc(found, func(a, b diversion) int { return a.from.Compare(b.from) })
+	slices.SortFunc(found, func(a, b diversion) int { return a.row.Compare(b.row) })
 	var plans []plan
 	for some := range slices.Chunk(found, max(1, shard.MaxSeriesCells/max(1, n))) {
 		p := r.ofUpstreams(collapse.Unserved)
 		p.question.Kind, p.question.Step = shard.Series, q.Step
 		for _, d := range some {
-			p.question.Ways = append(p.question.Ways, d.from)
+			p.question.Ways = append(p.question.Ways, d.row)
 		}
 		plans = append(plans, p)
 	}
@@ -179,12 +222,10 @@ func (e *Engine) divertSeries(r *reading, found []diversion, done func()) {
 				d, errors := found[0], make([]hop.Count, n)
 				found = found[1:]
 				more.addAligned(errors, func(p *shard.Part) []hop.Count { return p.PairPoints[at*len(p.Points):][:len(p.Points)] })
-				from, left := slices.BinarySearch(q.Pairs, d.from.Pair)
+				from, left := slices.BinarySearch(q.Pairs, d.from)
 				to, arrived := slices.BinarySearch(q.Pairs, d.to.Pair)
 				for i, c := range errors {
-					if !q.AsksCallee(d.from.Pair.Callee()) {
-						sum.Points[i] = sum.Points[i].Plus(c)
-					} else if left {
+					if sum.Points[i] = r.diverted(sum.Points[i], &d, c); left && q.AsksCallee(d.from.Callee()) {
 						sum.PairPoints[from*n+i] = withoutErrors(sum.PairPoints[from*n+i], c)
 					}
 					if arrived {

@@ -9,7 +9,7 @@ import (
 // Bad calls are counted again by the callee's IP, and not by its lease's labels. So such a row
 // moves only when the callee does, and a late or changed label needs no correction.
 
-// CountIPsFrom is CountPortsFrom for rows by IP.
+// CountIPsFrom is CountPortsFrom for rows by IP, and for the address that is part of a sidecar's upstream.
 func (j *Joiner) CountIPsFrom(from hop.Time) { j.mover.ipsFrom = from }
 
 // A failedAt is a failed flow with its row of hop.FailedAt.

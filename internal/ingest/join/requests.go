@@ -146,7 +146,7 @@ type joinedRequest struct {
 	grade    hop.Grade
 }
 
-func (j *joinedRequest) set(r *request, wide wideAddresses, owners *[requestEnds]hop.Party) {
+func (j *joinedRequest) set(r *request, wide wideAddresses, owners *[requestEnds]hop.Party, ipsFrom hop.Time) {
 	if j.ip = 0; r.flags&erred != 0 {
 		var spare address.Address
 		j.ip = hop.HashIP(wide.address(r.ends[callee], &spare).IP)
@@ -167,8 +167,31 @@ func (j *joinedRequest) set(r *request, wide wideAddresses, owners *[requestEnds
 		j.grade = 0
 	}
 	if j.via = hop.NewParty(owners[middlebox].Service(), hop.Plain); r.flags&bySidecar != 0 {
-		j.via = hop.NoMiddlebox
+		if j.via = hop.NoMiddlebox; j.upstream != 0 && j.window.Start() >= ipsFrom {
+			j.placeUpstream(r, wide)
+		}
 	}
+}
+
+// placeUpstream ties a sidecar's upstream to the address that was called, since all sidecars share one log, and two meshes may have one name.
+// An error with no backend says whose that address is. A call straight to a backend shows nothing of an upstream.
+func (j *joinedRequest) placeUpstream(r *request, wide wideAddresses) {
+	var spares [2]address.Address
+	called := wide.address(r.ends[middlebox], &spares[0]).IP
+	if j.upstream = upstreamAt(j.upstream, called); j.flags&(noBackend|erred) == noBackend|erred {
+		j.via = hop.NewParty(j.hop.Callee().Service(), hop.Plain)
+	} else if called == wide.address(r.ends[callee], &spares[1]).IP {
+		j.upstream = 0
+	}
+}
+
+func upstreamAt(upstream uint32, called address.IP) uint32 {
+	const mix = 0x9E3779B97F4A7C15
+	sum := uint64(upstream) * mix
+	for _, word := range called {
+		sum = (sum ^ sum>>32 ^ uint64(word)) * mix
+	}
+	return max(1, uint32(sum>>32))
 }
 
 // countRequests adds a batch's requests to t, and to the indexer unless they are late.
@@ -190,7 +213,7 @@ func (j *Joiner) joinRequests(b *wire.Batch, p Period) iter.Seq2[[]request, []jo
 			}
 			joined := j.joinedRequests[:len(requests)]
 			for i := range joined {
-				joined[i].set(&requests[i], j.decoder.wide, &[...]hop.Party{found[client][i], found[callee][i], found[middlebox][i]})
+				joined[i].set(&requests[i], j.decoder.wide, &[...]hop.Party{found[client][i], found[callee][i], found[middlebox][i]}, j.mover.ipsFrom)
 			}
 			if !yield(requests, joined) {
 				return
@@ -274,8 +297,8 @@ func (m *mover) judgeRequest(r *request, wide wideAddresses) {
 		was[e], is[e] = m.owners.ownerOfEnd(w, wide, r, e, m.was), m.owners.ownerOfEnd(w, wide, r, e, m.is)
 	}
 	var before, after joinedRequest
-	before.set(r, wide, &was)
-	if after.set(r, wide, &is); before != after {
+	before.set(r, wide, &was, m.ipsFrom)
+	if after.set(r, wide, &is, m.ipsFrom); before != after {
 		m.retractedRequests, m.assertedRequests = append(m.retractedRequests, before), append(m.assertedRequests, after)
 	}
 }

@@ -124,6 +124,10 @@ func (m *model) joinRequests(t totals, b sent, late bool) {
 		}
 		owner := func(ip wire.Addr) hop.Party { return m.ownerSince(scope, ip, r, 0) }
 		backend, changed := m.backendOf(scope, r)
+		placed := r.Sidecar && r.Upstream != 0 && ended >= m.ipsFrom
+		if placed {
+			r.Upstream = upstreamAt(r.Upstream, address.IP(r.Dst)) * uint32(oneIf(r.Backend != r.Dst || changed))
+		}
 		if changed {
 			r.Backend, r.DstPort, backend = wire.Addr{}, 0, 0
 		}
@@ -137,7 +141,7 @@ func (m *model) joinRequests(t totals, b sent, late bool) {
 			}
 			continue
 		}
-		if r.Sidecar {
+		if r.Sidecar && (!placed || r.Backend != wire.Addr{}) {
 			via = hop.NoMiddlebox
 		}
 		if r.Backend == (wire.Addr{}) {

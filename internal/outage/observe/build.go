@@ -87,6 +87,9 @@ type builder struct {
 	doorways map[hop.ServiceID]*doorway
 	// onward has the rows [from, to) of a path's first caller.
 	onward map[collapse.Path][2]int
+	// erred has each client's paths with errors, and called the id of each unserved row's box.
+	erred  map[Name][]erredPath
+	called map[Name]hop.ServiceID
 }
 
 // build fills in an input from the shards' rows. It reports whether some middlebox may have had calls, and has made no flow.
@@ -98,6 +101,7 @@ func build(in *Input, f *facts, windows []shard.WindowRows) (silentBox bool) {
 		Input: in, router: newRouter(f.table, in.At, in.End), facts: f, vias: map[collapse.Via]index{"": 0},
 		relays: map[[2]hop.ServiceID]bool{}, refusedPorts: map[[2]hop.ServiceID]int{}, dialled: map[hop.ServiceID]map[hop.ServiceID]int64{}, doorways: map[hop.ServiceID]*doorway{},
 		ports: map[[2]hop.ServiceID][]uint16{}, entered: map[[2]hop.ServiceID][]uint16{}, beyond: map[hop.ServiceID]intendedPath{}, onward: map[collapse.Path][2]int{},
+		erred: map[Name][]erredPath{}, called: map[Name]hop.ServiceID{},
 	}
 	spare := spareLists.get()
 	b.lists, b.rows = *spare, spare.spareRows
@@ -292,6 +296,7 @@ func (b *builder) add(p *collapse.Path, c *intendedPath, caller hop.Party, n out
 	case hop.Served:
 		b.addServed(p)
 	case hop.Unserved:
+		b.called[b.name(p.Callee)] = p.Callee
 		b.Unserved = append(b.Unserved, unserved{Upstream: upstream{Box: b.name(p.Callee), ID: []byte(p.Target)}, Caller: b.name(caller.Service()), Relay: caller.Middlebox(), Errors: n.Calls})
 	case hop.Undirected, hop.Translated, hop.FailedAt, hop.ErredAt:
 	}
@@ -629,11 +634,8 @@ func (b *builder) isIdle(s hop.ServiceID) bool {
 // addRequests counts requests for their backend, and as good ones for the middlebox that took them.
 func (b *builder) addRequests(p *collapse.Path, caller hop.Party, n outage.Count) {
 	r := row{Count: n, signal: requests, service: index(p.Callee), caller: index(caller.Service()), relay: caller.Middlebox(), via: b.viaIndex(p.Via), port: ownRequests}
-	ends := b.backends(p.Callee, p.Port)
-	if len(ends) == 0 {
-		b.rows = append(b.rows, r)
-	}
-	for _, end := range ends {
+	b.noteErred(p, caller, n.Bad)
+	for _, end := range b.endsOf(p.Callee, p.Port) {
 		r.service = index(end)
 		b.rows = append(b.rows, r)
 	}
@@ -698,6 +700,7 @@ func (b *builder) finish() {
 	}
 	b.packRows(places, viaPlaces)
 	b.sort()
+	b.completeUnserved()
 }
 
 // partyBehind returns the service that a row has in behind, and what is added to that.

@@ -3,7 +3,6 @@ package observe
 import (
 	"bytes"
 	"cmp"
-	"encoding/binary"
 	"maps"
 	"slices"
 
@@ -87,16 +86,6 @@ type served struct {
 	Backend  Name
 }
 
-// unserved has a client's errors that had no backend.
-type unserved struct {
-	_        struct{} `cbor:",toarray"`
-	Upstream upstream
-	Caller   Name
-	Relay    bool
-	Errors   int64
-	Parked   bool
-}
-
 // loose has the part of an input that needs earlier windows, or that later ones need.
 type loose struct {
 	Ways     []backendPath `cbor:",omitempty"`
@@ -161,17 +150,18 @@ func (old recentBackends) after(in *Input) recentBackends {
 		d := s.Upstream.endpoint()
 		changed[d] = recentBackend{Door: d, Backends: slices.Compact(append(changed[d].Backends, s.Backend)), Hour: now}
 	}
-	keep := func(d endpoint) {
-		if h, known := old.of(d, in.At); known && changed[d].Backends == nil {
+	for _, s := range in.Stops {
+		if h, known := old.of(s.Door, in.At); known && changed[s.Door].Backends == nil {
 			h.Hour = now
-			changed[d] = h
+			changed[s.Door] = h
 		}
 	}
-	for _, s := range in.Stops {
-		keep(s.Door)
-	}
-	for _, u := range in.Unserved {
-		keep(u.Upstream.endpoint())
+	for i := range in.Unserved { // While an upstream has such errors it keeps its backends, even if others go on serving.
+		if u, h, known := old.upstreamOf(&in.Unserved[i], in.At); known {
+			d := u.endpoint()
+			backends := slices.SortedFunc(slices.Values(slices.Concat(h.Backends, changed[d].Backends)), Name.compare)
+			changed[d] = recentBackend{Door: d, Backends: slices.Compact(backends), Hour: now}
+		}
 	}
 	maps.DeleteFunc(changed, func(d endpoint, h recentBackend) bool {
 		return old[d].Hour == now && old[d].By == h.By &&
@@ -223,24 +213,6 @@ func (old recentBackends) recall(in *Input) map[Name][]call {
 			more[next] = append(more[next], call{signal: entries, Row: relay, entry: entry})
 		}
 	}
-	for _, u := range in.Unserved {
-		h, known := old.of(u.Upstream.endpoint(), in.At)
-		if !known {
-			continue
-		}
-		box, errors := u.Upstream.Box, outage.Count{Calls: u.Errors, Bad: u.Errors}
-		own := outage.Row{Path: outage.Path{Caller: u.Caller.Service, Region: u.Caller.Region, Relay: u.Relay}, Count: outage.Count{Bad: -u.Errors}, Declined: true, Parked: u.Parked}
-		if isBox := box.Service != unattributed; isBox {
-			more[box] = append(more[box], call{signal: requests, Row: own})
-			if own.RejectedAt = box.Service; !u.Relay {
-				own.Via = box.Service
-			}
-		}
-		_, hasBackend := slices.BinarySearchFunc(in.Served, u.Upstream, func(s served, u upstream) int { return s.Upstream.compare(u) })
-		own.Count, own.Declined, own.Upstream = errors, hasBackend, binary.BigEndian.Uint32(u.Upstream.ID)
-		for _, backend := range h.Backends {
-			more[backend] = append(more[backend], call{signal: requests, Row: own})
-		}
-	}
+	old.recallUnserved(in, more)
 	return more
 }

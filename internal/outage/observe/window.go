@@ -165,6 +165,9 @@ func (l *layout) of(s *share) *outage.Window {
 	for i := range l.calls {
 		l.add(&l.calls[i])
 	}
+	if len(s.more) > 0 {
+		w.Errors.Rows = withoutTakenBack(w.Errors.Rows)
+	}
 	return w
 }
 

@@ -3,6 +3,7 @@ package recompute
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -73,6 +74,8 @@ type Counts struct {
 	Unmatched, FailedUnmatched map[Sighting]int64
 	// Requests holds the lines of access logs, which are in no total either.
 	Requests, Errors map[LoggedCall]int64
+	// moved has each caller's errors that an answer has taken from an edge with no middlebox, which it does not name.
+	moved map[string]int64
 }
 
 // NewCounts returns counts with no rows.
@@ -80,7 +83,7 @@ func NewCounts() Counts {
 	return Counts{
 		map[Hop]int64{}, map[Hop]int64{}, map[Edge]int64{}, map[Edge]int64{},
 		map[Relay]int64{}, map[Relay]int64{}, map[Sighting]int64{}, map[Sighting]int64{},
-		map[LoggedCall]int64{}, map[LoggedCall]int64{},
+		map[LoggedCall]int64{}, map[LoggedCall]int64{}, nil,
 	}
 }
 
@@ -107,12 +110,15 @@ func addRow[R Row](all, failing map[R]int64, row R, flows, failed int64) {
 // FromAnswers returns the counts in a cluster's two answers about one range.
 func FromAnswers(hops api.HopsAnswer, edges api.EdgesAnswer) Counts {
 	c := NewCounts()
+	c.moved = map[string]int64{}
 	for _, h := range hops.Hops {
 		c.AddHop(Hop{h.Caller, h.Callee, h.Port}, h.Flows, h.Failed)
 	}
 	for _, e := range edges.Edges {
 		edge := Edge{e.Caller, e.Callee, Via(e.Via...), e.Unresolved}
-		if e.NoBackend > 0 { // Their lines name only the middlebox.
+		if e.NoBackend > 0 && (len(e.Via) == 0 || e.Via[0] == api.Unattributed) {
+			c.moved[e.Caller] += e.NoBackend
+		} else if e.NoBackend > 0 { // Their lines name only the middlebox.
 			c.addLogged(LoggedCall{Edge: Edge{e.Caller, e.Via[0], "", true}}, api.Logged{Requests: e.NoBackend, Errors: e.NoBackend})
 		}
 		if c.addLogged(LoggedCall{Edge: edge}, api.Logged{Requests: e.Requests - e.NoBackend, Errors: e.Errors - e.NoBackend}); e.Flows > 0 || e.Requests == 0 {
@@ -230,7 +236,26 @@ func (c Counts) diffFlows(got Counts) []string {
 }
 
 func (c Counts) diffLogs(got Counts) []string {
+	got = c.withMovedBack(got)
 	return slices.Concat(diff("requests of", c.Requests, got.Requests), diff("errors of", c.Errors, got.Errors))
+}
+
+// withMovedBack gives got's moved errors to their callers' direct edges that lack some. Any that are left over make a row with no callee.
+func (c Counts) withMovedBack(got Counts) Counts {
+	if len(got.moved) == 0 {
+		return got
+	}
+	got.Requests, got.Errors, got.moved = maps.Clone(got.Requests), maps.Clone(got.Errors), maps.Clone(got.moved)
+	for _, call := range Sorted(c.Errors) {
+		if n := min(c.Errors[call]-got.Errors[call], got.moved[call.Caller]); n > 0 && call.Via == "" && !call.Relay {
+			got.addLogged(call, api.Logged{Requests: n, Errors: n})
+			got.moved[call.Caller] -= n
+		}
+	}
+	for caller, n := range got.moved {
+		got.addLogged(LoggedCall{Edge: Edge{Caller: caller}}, api.Logged{Requests: n, Errors: n})
+	}
+	return got
 }
 
 func diff[R Row](kind string, want, got map[R]int64) []string {
