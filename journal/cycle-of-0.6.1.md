@@ -23,8 +23,21 @@ The bare program has no failures, witnesses, readers or failover, and ran on ano
 
 Nearly all of it is the judge's CPU and garbage, and the questions. The flow's own path costs what it did: counting is a seventh cheaper, while the index and the shards are dearer than in 0.6.0.
 
-Much of the gain was in f2bf64fc already, which was not run on this machine. So this comparison does not show what [the judge](cost-of-the-judge.md), [the join](cache-sized-lanes.md) and [the shards](a-nodes-memory.md) gained after that. Their entries have their own measurements, from a busy Xeon.
+Much of the gain was in f2bf64fc already, which ran no whole cycle on this machine. So this comparison does not show what [the judge](cost-of-the-judge.md), [the join](cache-sized-lanes.md) and [the shards](a-nodes-memory.md) gained after that. Their entries have their own measurements, from a busy Xeon.
 One whole cycle of f2bf64fc on that Xeon took 774 ns. On [the fleet's machines](where-the-fleet-breaks.md), one run of each gave 1,670 and 1,230 ns.
+
+## With the control leader killed
+
+One run of 77dec31d on a busy machine had a new edge of 5.53 s and 49,664 refusals, so f2bf64fc alternated with it on a quiet one, with no warm-up run. All six runs were exact, and had no refusal.
+
+`leasemap bench --rate 5000000 --shape clusters --witnesses 0.05 --warmup 20s --duration 150s --close-delay 2s --fault kill --fault-node control --fault-at 60s --fault-until 100s`
+
+| | f2bf64fc | 77dec31d |
+|---|---|---|
+| The slowest new edge, in s | 1.55, 1.32, 1.67 | 1.76, 1.47, 1.64 |
+| The slowest correction, in s | 3.18, 2.93, 2.70 | 3.14, 3.03, 3.10 |
+| Stale or partial answers | 347, 323, 47 | 0, 0, 0 |
+| Million flows a CPU-second | 1.07, 1.16, 1.10 | 1.32, 1.24, 1.30 |
 
 ## What stands in the way
 
