@@ -96,6 +96,8 @@ The rules of 4 and 5, and those for [backing off](bugs/backed-off.md) and [silen
 
 So these stories show only that the rules cost nothing there. They lack middleboxes, regions and ports that are expected, where most of those bugs were, and the same two seeds fail before and after.
 
+The fixes of bugles-1 to -6, -8, -10 and -15 were measured on 1,000 new seeds from 120,000. No dead service went unpaged, before or after. The same two pages went too early, with the seeds 120209 and 120713, and needless pages rose from 55 stories to 56.
+
 ## What is left
 
 A caller that stops for good after a few failures opens no outage (backed-off). A job that ends with some strays has the same calls. Victims that failed together are taken to recover together, even if the probe of one is missing.

@@ -1,7 +1,6 @@
 package outage
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
@@ -175,9 +174,6 @@ func (j *judging) split(o *open) bool {
 	first, floor, ok := o.shift(cells, j.w.At)
 	if !ok || o.Worse > cells[0].At && floor > 0 {
 		return false
-	}
-	if floor == 0 || floor >= criticalShare {
-		o.Began = cmp.Or(o.Began, o.latestRise())
 	}
 	stood := floor == 0 || cells[first].At-o.Since >= standsAfter && floor < breakEven*max(sum(cells[:first/2]).share(), o.Usual)
 	if !stood || slices.ContainsFunc(o.Victims, func(v Victim) bool { return v.Until > cells[first].At }) {

@@ -1,6 +1,7 @@
 package outage
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -33,6 +34,7 @@ func (j *judging) noteFacts(o *open) {
 		j.notePorts(o, members)
 		o.Isolated = j.w.At > o.Since && !j.w.Reaches && (j.w.Sends || o.Isolated)
 	}
+	j.noteSoundness(o)
 	switch {
 	case !j.unwatched(o):
 		o.UnwatchedSince = 0
@@ -55,8 +57,27 @@ func (j *judging) noteFacts(o *open) {
 	if !o.Recovering {
 		isGrave := Count{max(o.Recent, bad), bad}.pagingShare(o.Grave) >= criticalShare
 		if o.Grave = isGrave && !o.Fresh; isGrave {
-			o.LastGrave = o.Last
+			o.LastGrave, o.Began = o.Last, cmp.Or(o.Began, j.riseToGrave(o))
 		}
+	}
+}
+
+// riseToGrave dates the rise of an outage that has the share that pages for the first time. One that has had it from about when it showed is dated by its calls.
+func (j *judging) riseToGrave(o *open) hop.Window {
+	if j.w.At <= max(o.Found, o.Worse)+together {
+		return o.latestRise()
+	}
+	return j.w.At
+}
+
+// noteSoundness records what shows that the service itself is not at fault, or no longer.
+func (j *judging) noteSoundness(o *open) {
+	o.Untried = o.Last+explainsBefore < j.w.At && (o.Untried || shares(j.w.OpenPorts, o.Ports))
+	if o.Kind != Refused {
+		return
+	}
+	if o.UnreadyNow = j.w.Unready || j.w.NoAddress; !o.UnreadyNow && o.Last == j.w.At {
+		o.RefusedReady = min(o.RefusedReady, explainsBefore) + 1
 	}
 }
 

@@ -41,6 +41,8 @@ type open struct {
 	Idle int
 	// Stretch has the latest windows in which the service had calls. Each has its time, Before, and machines' good calls.
 	Stretch []cell
+	// GaveUp is the first window in which a member that gets no call through had stopped trying a port that answered others, or 0.
+	GaveUp hop.Window `cbor:",omitempty"`
 	// OutOfSight is set from when its failures went with a source, until more are seen.
 	OutOfSight *lastSight `cbor:",omitempty"`
 }
@@ -75,7 +77,7 @@ func (j *judging) follow(o *open) {
 	if slices.ContainsFunc(members, func(p *path) bool { return p.Last == j.w.At && !p.isBystander(o, shown) && (!hidden || p.hasFailed(o)) }) {
 		cells, _ = summed(members, j.w.At)
 	}
-	if len(cells) > 0 && j.isDark(o) {
+	if len(cells) > 0 && (j.isDark(o) || slices.ContainsFunc(members, func(p *path) bool { return j.pagesInTheDark(p, o) })) {
 		cells[0].Calls = cells[0].Bad
 	}
 	if served := j.notePooled(o); served > 0 && len(cells) > 0 {
@@ -140,7 +142,9 @@ func (j *judging) noteSight(o *open) (lost bool) {
 // hasLostSight reports whether a paging outage's bad calls went with a source, and no good ones came in their place. A path has
 // the calls of all its caller's machines, so those that are left were being served all along, and say nothing of the others.
 func (j *judging) hasLostSight(o *open) bool {
-	if !o.Grave || o.Recovering || o.Kind == Unrelayed || !j.w.lacksReporterOf(o.Last) {
+	// A blind probe may die too, and its notice reaches only as far as its progress.
+	staysOutOfSight := o.OutOfSight != nil && (j.w.Finality != Final || j.w.lostOneSince(o.Last))
+	if !o.Grave || o.Recovering || o.Kind == Unrelayed || !j.w.hidesVictimsOf(o.Last) && !staysOutOfSight {
 		return false
 	}
 	failing := o.Cells[max(0, len(o.Cells)-shortStretch):]
@@ -322,7 +326,7 @@ func (j *judging) end(o *open, how Ending, after cell) {
 	o.Closed, o.Held = j.w.At+1, o.keepsPage() && how == Recovered && j.w.Finality == Open
 	o.Ending, o.Until, o.UnwatchedSince, o.Recent, o.MostHit, o.Recovering = how, after.At, 0, 0, 0, false
 	done := j.report(o)
-	done.Grave = false
+	done.Grave, done.Untried, done.UnreadyNow = false, false, false
 	done.Count = after.Before.minus(o.Before)
 	j.ended = append(j.ended, done)
 }

@@ -74,9 +74,14 @@ type Outage struct {
 	Isolated bool
 	// Dark means that no call has got through to the ports at which it fails, in its latest window with bad calls.
 	Dark bool
+	// Untried means that it goes on only because its victims have not tried for over a minute, while its ports have answered others.
+	Untried bool `cbor:",omitempty"`
+	// RefusedReady counts the windows in which calls were refused while it was ready, until they are over a minute. UnreadyNow means that it is not ready, while it goes on.
+	RefusedReady int  `cbor:",omitempty"`
+	UnreadyNow   bool `cbor:",omitempty"`
 	// Worse is the window in which it last became far worse, or 0.
 	Worse hop.Window
-	// Began is its first rise to the share that pages, if its level has shifted since, or that of an outage that has shifted into it. Otherwise it is 0.
+	// Began is its first rise to the share that pages, or that of an outage that has shifted into it, or 0.
 	Began hop.Window `cbor:",omitempty"`
 	// Fresh means that no window has ended since the first that showed it, or that late leases may well withdraw it, and Recovering that
 	// it goes on only because its good calls have yet to last long enough.

@@ -56,13 +56,14 @@ func findRoots(outages []Ranked, causes map[int][]int) map[int]bool {
 }
 
 // takesPage reports whether an outage may page for one that it explains. That one has waited a window for its cause, so a cause that no redeploy would give waits no longer.
+// A service that answers whoever tries is no reason for another to go on failing.
 func (r *Ranked) takesPage() bool {
 	var bad int64
 	for i := range r.Victims {
 		bad += r.Victims[i].Recent.Bad
 	}
 	r.Fresh = r.Fresh && !r.isUnlikeRedeploy(bad)
-	return r.mayPage()
+	return r.mayPage() && !r.Untried
 }
 
 // assertPaged checks the invariant, in tests.

@@ -189,8 +189,7 @@ func (j *judging) count(p *path, rows []Row, known *path) bool {
 	if c.Bad < c.Calls {
 		p.Through = rhythm{First: cmp.Or(p.Through.First, c.At), Last: c.At, Windows: p.Through.Windows + 1}
 	}
-	if j.Total = j.Total.plus(c.Count); p.Outage != 0 && j.isDark(j.outage(p.Outage)) &&
-		shares(slices.Concat(p.ports(), failingPorts([]cell{c}, p.usual(), 0)), j.outage(p.Outage).Ports) {
+	if j.Total = j.Total.plus(c.Count); p.Outage != 0 && j.failsInTheDark(p, c) {
 		c.Calls, p.Elsewhere = c.Bad, p.Elsewhere+c.Calls-c.Bad
 	}
 	j.countRelay(p, &c, relayRow)

@@ -90,12 +90,23 @@ func (p *path) rejectedPorts() []uint16 {
 // notePorts follows a window with bad calls.
 func (j *judging) notePorts(o *open, members []*path) {
 	var all portTally
+	var gaveUp bool
+	// withEarlier adds the ports that a victim has given up on. One that answers is kept for as long as an outage with no calls lasts.
+	withEarlier := func(ports, earlier []uint16) []uint16 {
+		for _, port := range earlier {
+			answers := slices.Contains(j.w.OpenPorts, port) && !isIn(ports, port)
+			if gaveUp = gaveUp || answers; len(ports) < maxPorts && (!answers || j.w.At < cmp.Or(o.GaveUp, j.w.At)+hour) {
+				ports = inserted(ports, port)
+			}
+		}
+		return ports
+	}
 	for _, p := range members {
 		cells := from(p.Cells, o.Stretch[0].At)
 		ports, rejected := failingPorts(cells, p.usual(), strong), portTally{rejected: true}.plus(cells).failing(p.usual(), strong)
 		if len(ports)+len(rejected) > 0 {
 			if !slices.ContainsFunc(cells, func(c cell) bool { return c.Bad < c.Calls+c.Elsewhere }) { // It keeps its weight, so a port that it has given up on is no better.
-				ports, rejected = j.withDark(ports, p.RecentPorts), j.withDark(rejected, p.RejectedPorts)
+				ports, rejected = withEarlier(ports, p.RecentPorts), withEarlier(rejected, p.RejectedPorts)
 			}
 			p.RecentPorts, p.RejectedPorts = head(ports, maxPorts), head(rejected, maxPorts)
 			p.Ports = inserted(p.Ports, p.RecentPorts...)
@@ -107,21 +118,34 @@ func (j *judging) notePorts(o *open, members []*path) {
 			o.Ports = inserted(o.Ports, port)
 		}
 	}
-	o.Dark = j.isDark(o)
-}
-
-// withDark returns some ports, and those of some earlier ones that have not answered in this window.
-func (j *judging) withDark(ports, earlier []uint16) []uint16 {
-	for _, port := range earlier {
-		if len(ports) < maxPorts && !slices.Contains(j.w.OpenPorts, port) {
-			ports = inserted(ports, port)
-		}
+	if o.Dark = j.isDark(o); gaveUp {
+		o.GaveUp = cmp.Or(o.GaveUp, j.w.At)
 	}
-	return ports
 }
 
 // isDark reports whether no call of this window got through to the ports at which an outage fails. Good calls then say nothing of it.
 func (j *judging) isDark(o *open) bool { return len(o.Ports) > 0 && !shares(j.w.OpenPorts, o.Ports) }
+
+// failsInTheDark reports whether a member fails, by now or in a new cell, where no call of this window got through. Its good calls are then at other ports.
+func (j *judging) failsInTheDark(p *path, c cell) bool {
+	o := j.outage(p.Outage)
+	return j.isRejectedAsUnready(p) || j.isDark(o) && shares(slices.Concat(p.ports(), failingPorts([]cell{c}, p.usual(), 0)), o.Ports)
+}
+
+// pagesInTheDark reports whether a member's failures would page by themselves, it has not been served in this window, and nobody has at its ports.
+// Other members' good calls, at other ports, then say nothing of it.
+func (j *judging) pagesInTheDark(p *path, o *open) bool {
+	if c, _ := p.now(j.w.At); j.kind != FailedFlows || !o.Grave || c.Bad < c.Calls || (Count{o.Recent, p.Recent.Bad}).share() < criticalShare {
+		return false
+	}
+	return j.isRejectedAsUnready(p) || shares(p.RecentPorts, o.Ports) && !shares(j.w.OpenPorts, p.RecentPorts)
+}
+
+// isRejectedAsUnready reports whether a virtual IP rejects a member's calls for want of a ready workload, and no flow of this window got through to their ports.
+// Those may be only the ones that were dialled, so by themselves they prove nothing.
+func (j *judging) isRejectedAsUnready(p *path) bool {
+	return j.w.Unready && j.isRejectedForDarkPorts([]*path{p})
+}
 
 // A rhythm has the windows in which a path has got through: the first, the last, and how many.
 type rhythm struct {

@@ -179,8 +179,9 @@ func findCauses(outages []Ranked, byService map[string][]int, expected func(stri
 		for _, v := range o.Victims {
 			for _, box := range outagesOf(byService, v.Via) {
 				switch other := &outages[box]; {
-				case o.Kind == Refused && o.Unready && other.Role == hop.Proxy, o.Kind == Errors && other.Kind == Errors:
+				case other.Role == hop.Proxy && o.isRefusedAsGone() && !other.refusesByItself(o, refusing), o.Kind == Errors && other.Kind == Errors:
 					link(i, box) // A proxy refuses calls for a backend that is gone, and any middlebox returns its backend's errors.
+				case other.Role == hop.Proxy && o.UnreadyNow: // Both are at fault.
 				case o.Kind == Refused && v.entersBy(other.Service), o.Kind == Unrelayed && !o.Unready:
 					link(box, i) // A service gets nothing from a middlebox that is down, and is not the cause of that.
 				}
@@ -204,6 +205,11 @@ func findCauses(outages []Ranked, byService map[string][]int, expected func(stri
 	return causes
 }
 
+// isRefusedAsGone reports whether an outage's calls were refused for want of a ready workload, and not also for long while there was one.
+func (r *Ranked) isRefusedAsGone() bool {
+	return r.Kind == Refused && r.Unready && r.RefusedReady <= explainsBefore
+}
+
 // failsDuring reports whether a victim's calls went wrong in the time of an outage of its own. Calls that stopped before that explain no page.
 func (v *Victim) failsDuring(own *Ranked) bool {
 	stoppedEarlier := own.isFailing() && v.LastBad != 0 && v.LastBad < own.latestRise()-explainsBefore
@@ -223,7 +229,7 @@ func refusersOfReadyBackends(outages []Ranked) map[string][]string {
 	}
 	for i := range outages {
 		o := &outages[i]
-		for n := 0; o.Kind == Refused && o.Until == 0 && !o.Unready && n < len(o.Victims); n++ {
+		for n := 0; o.Kind == Refused && o.Until == 0 && !o.isRefusedAsGone() && !o.UnreadyNow && n < len(o.Victims); n++ {
 			if box, _, _ := strings.Cut(o.Victims[n].Via, "\n"); !failsBehind[[2]string{box, o.Service}] && !slices.Contains(refusing[box], o.Service) {
 				refusing[box] = append(refusing[box], o.Service)
 			}
@@ -254,7 +260,8 @@ func linkOwnFaults(outages []Ranked, ownFaults map[int][]int, link func(cause, e
 func (r *Ranked) mayExplain(effect *Ranked) bool {
 	wasCritical := (effect.Until != 0 || effect.Recovering) && r.Kind != ClosedPort && r.Excuse == NoExcuse && r.wasGraveFor(effect)
 	isOther := r.Service != effect.Service || r.Region != effect.Region
-	return (r.Critical || wasCritical) && lastsFor(r.Until, effect) && !effect.Many && isOther && effect.follows(r)
+	pagedFirst := effect.isFailing() && effect.Began != 0 && r.Began > max(effect.Began, effect.latestRise())+explainsBefore
+	return (r.Critical || wasCritical) && !pagedFirst && lastsFor(r.Until, effect) && !effect.Many && isOther && effect.follows(r)
 }
 
 // wasGraveFor reports whether an outage has had the share that pages since another began, however mild it has become.

@@ -39,7 +39,7 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 	}
 	unwatched := row != nil && row.Unwatched && p.Carries != nil && j.w.missesSince(p.Carries.Relayed[len(p.Carries.Relayed)-1].At)
 	if c.Calls == 0 && p.Carries != nil && row != nil { // A request that got through went by a connection that is still open.
-		if logged := j.loggedBy(p.Caller); logged.Bad < logged.Calls {
+		if logged := j.loggedBy(p.Caller); logged.Bad < logged.Calls && !j.logsOnlyOtherPorts(p, *c) {
 			c.Calls = 1
 		}
 	}
@@ -156,11 +156,20 @@ func (j *judging) noteServed(p *path) {
 	case p.Logged.Calls > stretchCalls:
 		p.Logged = p.Logged.halved()
 	}
-	unlogged, all := j.unloggedBehind(c)
-	if p.RelayPort != 0 && unlogged > 0 && unlogged == all { // The lines are those of other ports.
+	if j.logsOnlyOtherPorts(p, c) {
 		logged = Count{}
 	}
+	unlogged, _ := j.unloggedBehind(c)
 	p.Logged, p.LoggedAt = p.Logged.plus(logged).plus(c.scaled(unlogged, c.Calls)), j.w.At
+}
+
+// logsOnlyOtherPorts reports whether a relay is that of one port among several, and no log has shown any caller behind its cell.
+func (j *judging) logsOnlyOtherPorts(relay *path, c cell) bool {
+	if relay.RelayPort == 0 {
+		return false
+	}
+	unlogged, all := j.unloggedBehind(c)
+	return unlogged > 0 && unlogged == all
 }
 
 // errorsHaveEnded reports whether the last of the clients that a relay's log showed to be in an outage has left it, since its lines were last added.

@@ -151,6 +151,12 @@ func (w Watch) lacksReporterOf(last hop.Window) bool {
 	return slices.ContainsFunc(w.Silent, func(from hop.Window) bool { return last <= from && from <= last+missingAfter })
 }
 
+// lostOneSince reports whether a source is silent or blind that was not so before a window.
+func (w Watch) lostOneSince(last hop.Window) bool {
+	isLater := func(from hop.Window) bool { return from >= last }
+	return slices.ContainsFunc(w.Silent, isLater) || slices.ContainsFunc(w.Blinded, isLater)
+}
+
 // A Finality says what may still change in a window.
 type Finality uint8
 
