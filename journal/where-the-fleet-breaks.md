@@ -9,6 +9,7 @@ The judge and the control log had changed much since [the third table](where-the
 3. Why does the judge's lead leave its node for seconds?
 4. After the work on speed: what is left in that table, and how many answers are right through a drain, a cut and a reboot, with a node down in each region?
 5. Is memory level over an hour at the Kestrel load, on nodes of 4 GiB? The one machine has no room for that beside its other work.
+6. That hour failed. Does it pass once [backlogs go first](bugs/held-finality-fills-memory.md) where memory is tight, and what slows the corrections of each later redeploy?
 
 The machines and the command were [as before](where-the-time-goes.md#the-runs), with TLS and 100 scored questions a second. The benchmark was patched to fail chosen services, to enlarge the redeploy, and to heat a key in regions.
 Further readers ran on the probes' machines, and noted only times and labels. Each figure is from one run, from empty disks. **The final windows of every run at the fleet load were exact, no answer of the scored readers confirmed a false caller or hid a lost region, and no node died by itself.**

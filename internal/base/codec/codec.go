@@ -3,6 +3,8 @@
 package codec
 
 import (
+	"bufio"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -33,6 +35,30 @@ func Write(w io.Writer, v any) error {
 		return err
 	}
 	return encoding.NewEncoder(w).Encode(v)
+}
+
+// WriteWithList is Write for a struct that has left out one field, a long list. Only one of its elements is encoded at a time.
+func WriteWithList[T any](w io.Writer, rest any, field string, list []T) error {
+	const shortMap, mapOf8Bits, listOf32Bits = 0xa0, 0xb8, 0x9a // RFC 8949, section 3.
+	data := must(encoding.Marshal(rest))
+	fields, pairs := data[0]-shortMap, data[1:]
+	if data[0] == mapOf8Bits {
+		fields, pairs = data[1], data[2:]
+	}
+	if data[0] < shortMap || data[0] > mapOf8Bits || fields == math.MaxUint8 {
+		panic(fmt.Sprintf("BUG: %T is no struct with a few named fields", rest))
+	}
+	out := bufio.NewWriter(w)
+	_, _ = out.Write([]byte{version, mapOf8Bits, fields + 1}) // Later calls return the first error.
+	_, _ = out.Write(pairs)
+	_, _ = out.Write(binary.BigEndian.AppendUint32(append(must(encoding.Marshal(field)), listOf32Bits), uint32(len(list))))
+	encoder := encoding.NewEncoder(out)
+	for _, element := range list {
+		if err := encoder.Encode(element); err != nil {
+			return err
+		}
+	}
+	return out.Flush()
 }
 
 // Decode fills v from what Append wrote.

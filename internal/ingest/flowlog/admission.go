@@ -36,6 +36,12 @@ const (
 	tickShare = 128 << 10
 	maxOwed   = 4 << 20
 
+	// A backlog is held if it has to wait, and keeps windows open that are heldAge old. It counts as that for heldTicks more.
+	heldAge   = 30 * time.Second
+	heldTicks = int(5 * time.Second / tickEvery)
+	// Where memory is tight, live flows overtake held backlogs for overtakingTicks at most.
+	overtakingTicks = int(30 * time.Second / tickEvery)
+
 	// holderRoom is how many bytes each tick still takes, while stopped, of batches
 	// that a settled window is waiting for. On a full disk see holders.
 	holderRoom = 256 << 10
@@ -45,10 +51,11 @@ var (
 	errQueueFull = api.Errorf(api.CodeOverloaded, "batches are arriving faster than they can be saved")
 	errUncounted = api.Errorf(api.CodeOverloaded, "flows are arriving faster than they can be counted")
 	errLiveFirst = api.Errorf(api.CodeOverloaded, "backlogs are arriving faster than they can be counted, and live flows go first")
+	errOldFirst  = api.Errorf(api.CodeOverloaded, "memory is tight, and backlogs keep windows open, so those go first")
 )
 
 // Room is a log's budget: how many more bytes of batches it would take now. Only batches that
-// arrive draw on it, so credit that is never used takes nothing from others. Backlog is a part of Live.
+// arrive draw on it, so credit that is never used takes nothing from others. Backlog is a part of Live, unless that is 0.
 type Room struct {
 	Live, Backlog int
 	// Holders is for batches with a flow before Settled, when there is no other room.
@@ -74,10 +81,13 @@ type conditions struct {
 	uncounted        int64
 	slow, correcting bool
 	clock, settled   hop.Time
+	// tight is the node's memory, and the windows from closed on are open.
+	tight  bool
+	closed hop.Time
 	// Batches with a flow before settled get the holders' room, and so do all of the laggards.
-	laggards []string
-	slack    time.Duration
-	roll     roll
+	laggards     []string
+	slack, pause time.Duration
+	roll         roll
 }
 
 // admission decides which batches a log takes. Streams wait for its room, and other senders
@@ -97,12 +107,32 @@ type admission struct {
 	refused *api.Error
 	// keptOut is the earliest time that a sender refused since then may have flows for, or 0 if there is none.
 	keptOut hop.Time
+	// Some backlog has been held for the last heldFor ticks, and still counts as that for heldLeft.
+	heldFor, heldLeft int
 }
+
+// noteHeld is told the earliest flow of a batch that has had to wait.
+func (a *admission) noteHeld(from hop.Time) {
+	if max(from, a.closed) < a.clock.Add(-heldAge) {
+		a.heldLeft = heldTicks
+	}
+}
+
+// oldestFirst reports whether the log takes backlogs alone.
+//
+// Invariant: what a node keeps of windows that are not final can't outgrow its memory through overload. Only finality
+// frees that, and it waits for the oldest batch. So live flows, which only open more windows, stop overtaking before memory is short.
+func (a *admission) oldestFirst() bool { return a.tight && a.heldFor > overtakingTicks }
 
 func (a *admission) update(c conditions) (refused *api.Error) {
 	c.uncounted += max(int64(a.unsaved/flowBytes), a.unsavedFlows)
 	a.conditions, a.holderRoom = c, min(a.holderRoom+holderRoom, holderRoom)
 	a.owed = min(a.owed+tickShare, maxOwed)
+	if a.heldLeft > 0 {
+		a.heldFor, a.heldLeft = a.heldFor+1, a.heldLeft-1
+	} else {
+		a.heldFor = 0
+	}
 	refused, a.refused = cmp.Or(a.refused, a.stopped), nil
 	return refused
 }
@@ -125,10 +155,13 @@ func (a *admission) room() Room {
 		return Room{Holders: a.holderRoom, Settled: a.settled}
 	}
 	limit := maxUncounted
-	if a.slow { // On a small node that many take seconds, which would outlast the overload.
+	if a.slow || a.oldestFirst() { // On a small node that many take seconds, which would outlast the overload.
 		limit = backlogUncounted
 	}
 	live := min(a.below(limit), creditRoom-a.unsaved)
+	if a.oldestFirst() {
+		return Room{Backlog: live}
+	}
 	return Room{Live: live, Backlog: min(live, max(a.spare(), a.owed))}
 }
 
@@ -137,6 +170,8 @@ func (a *admission) shortage() *api.Error {
 	switch room := a.room(); {
 	case a.stopped != nil:
 		return a.stopped
+	case a.oldestFirst():
+		return errOldFirst
 	case a.unsaved > FullRoom.Live/2:
 		return errQueueFull
 	case room.Live < FullRoom.Live/2:
@@ -160,7 +195,9 @@ func (a *admission) admit(size int, b *wire.Batch, onCredit bool) *api.Error {
 	}
 	if refusal != nil {
 		a.refused = refusal
-		a.keepOut(b)
+		if a.keepOut(b); kind == wire.Backlog {
+			a.noteHeld(hop.Time(b.Earliest))
+		}
 		return refusal
 	}
 	a.uncounted += int64(b.Flows) + spreadOf(b)
@@ -189,7 +226,9 @@ func (a *admission) judge(size int, kind wire.Kind, onCredit bool) *api.Error {
 		return a.stopped
 	case a.below(maxUncounted) < 0:
 		return errUncounted
-	case kind == wire.Backlog && a.spare() <= 0 && a.owed <= 0:
+	case kind == wire.Live && a.oldestFirst():
+		return errOldFirst
+	case kind == wire.Backlog && a.spare() <= 0 && a.owed <= 0 && !a.oldestFirst():
 		return errLiveFirst
 	}
 	return nil

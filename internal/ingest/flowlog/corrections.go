@@ -2,11 +2,13 @@ package flowlog
 
 import (
 	"iter"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
+	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
 const (
@@ -50,10 +52,27 @@ type corrections struct {
 	// behind is set from the start of a pass, at behindSince, until one gets to its end.
 	behind      bool
 	behindSince time.Duration
+	// unfinished has the passes since then, from the first whose leases some block still lacks.
+	unfinished []passStart
 
 	backlog atomic.Int64 // Flows that the running pass has yet to look at.
 }
 
+type passStart struct {
+	to lease.Position
+	at time.Duration
+}
+
+// longestWait returns for how long passes have had a lease event that some block lacks. Passes that each give way
+// still reach all blocks in turn, so this may be far less than the lag.
+func (c *corrections) longestWait() time.Duration {
+	if len(c.unfinished) == 0 {
+		return 0
+	}
+	return c.l.now() - c.unfinished[0].at
+}
+
+// lag returns for how long no pass has got to its end.
 func (c *corrections) lag() time.Duration {
 	if !c.behind {
 		return 0
@@ -95,16 +114,25 @@ func (c *corrections) tick(view *control.View, leases join.Leases) {
 	for k := range c.due(to) {
 		blocks, flows = append(blocks, *k), flows+k.Flows
 	}
-	c.whole, c.startedAt, c.work = true, c.l.now(), 0
-	if !c.behind {
-		c.behind, c.behindSince = true, c.startedAt
-	}
+	c.noteStart(oldest.Position, to.Position)
 	c.backlog.Store(flows)
 	c.l.m.cfg.Counters.Passes.Add(1)
 	for _, p := range c.share(blocks, to) {
 		p.doubt = doubtOf(view)
 		c.running++
 		p.start()
+	}
+}
+
+// noteStart begins a pass to a position, before which the blocks have reached oldest.
+func (c *corrections) noteStart(oldest, to lease.Position) {
+	c.whole, c.startedAt, c.work = true, c.l.now(), 0
+	if !c.behind {
+		c.behind, c.behindSince = true, c.startedAt
+	}
+	c.unfinished = slices.DeleteFunc(c.unfinished, func(p passStart) bool { return p.to <= oldest })
+	if n := len(c.unfinished); n == 0 || c.unfinished[n-1].to < to {
+		c.unfinished = append(c.unfinished, passStart{to, c.startedAt})
 	}
 }
 
@@ -159,6 +187,6 @@ func (c *corrections) finish(p *pass, whole bool) {
 }
 
 func (c *corrections) catchUp() {
-	c.behind = false
+	c.behind, c.unfinished = false, nil
 	c.backlog.Store(0)
 }

@@ -3,6 +3,7 @@ package flowlog
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/cluster/platform/sim"
 	"github.com/leasemap/leasemap/internal/ingest/join"
@@ -42,5 +43,28 @@ func TestPassStartsWithTheBlocksThatTheLastLeftOut(t *testing.T) {
 	}
 	if !slices.Equal(got, []uint64{2, 1, 4, 3, 6, 5, 8, 7}) {
 		t.Errorf("the blocks come in the order %v", got)
+	}
+}
+
+// In a redeploy no pass may get to its end for minutes, though each lease is applied within a few.
+func TestTheReportedLagIsThatOfTheOldestLeaseThatABlockLacks(t *testing.T) {
+	b := startBusyLog(t, 0)
+	b.world.Run(2 * time.Second)
+	b.paused = true
+	b.world.Run(2 * time.Second)
+	c := &b.machine.leader.Load().corrections
+	c.running = 1 // No real pass gets in the way.
+	for i := range 100 {
+		b.world.Run(maxPassGap)
+		for n := range b.machine.state.Blocks { // Each pass has reached every other block.
+			if n%2 == i%2 {
+				b.machine.state.Blocks[n].At.Position = b.view.Position
+			}
+		}
+		b.view.Position++
+		c.noteStart(b.machine.state.oldestPosition(), b.view.Position)
+	}
+	if c.lag() < 3*time.Minute || c.longestWait() != maxPassGap {
+		t.Errorf("after %v without a whole pass, a lease is said to have waited for %v", c.lag(), c.longestWait())
 	}
 }

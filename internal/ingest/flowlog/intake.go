@@ -236,6 +236,8 @@ func (in *intake) steer(c conditions) (refused *api.Error) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.l.waiting, in.l.whyWaiting = in.waits.update(in.l.now(), in.shortage())
+	in.noteHeld(in.l.waiting.hold())
+	in.l.relief.watch(in.l.now(), c.full || in.oldestFirst(), in.l.m.cfg.starving(), c.pause)
 	in.l.relief.keepOut(cmp.Or(in.keptOut, hop.Forever), in.l.waiting.hold())
 	in.keptOut = 0
 	return in.update(c)

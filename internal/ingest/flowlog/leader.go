@@ -131,9 +131,7 @@ func (l *leader) tick() {
 	if view == nil {
 		return
 	}
-	c := l.conditions(view)
-	l.relief.watch(l.now(), c.full, l.m.cfg.starving(), view.Settings.OutagePause)
-	if refused := l.intake.steer(c); refused != nil {
+	if refused := l.intake.steer(l.conditions(view)); refused != nil {
 		l.down, l.refused = true, refused
 	}
 	if !l.ready(view, leases) {
@@ -187,9 +185,10 @@ func (l *leader) conditions(view *control.View) conditions {
 		c.uncounted += l.m.state.Arrears[i].Block.Flows
 	}
 	// Corrections hold much memory until they end, and a backlog would take the time of a lone worker.
-	c.correcting = l.corrections.lag() > maxPassGap && (l.workers.indexers() == 1 || l.m.cfg.Env.Memory().Tight())
+	c.tight, c.closed = l.m.cfg.Env.Memory().Tight(), l.m.state.Closed
+	c.correcting = l.corrections.lag() > maxPassGap && (l.workers.indexers() == 1 || c.tight)
 	c.clock, _ = l.m.cfg.Cluster.Clock()
-	c.slack = view.Settings.Slack
+	c.slack, c.pause = view.Settings.Slack, view.Settings.OutagePause
 	c.roll = l.m.state.roll(l.intake.roll, l.m.cfg.Env.Memory().Scale(maxSources)) // Only this executor sets it.
 	switch err := l.m.cfg.Cluster.Pressure(); {
 	case err != nil:
@@ -304,7 +303,7 @@ func (l *leader) report() {
 		r.Seen = view.Position
 		l.holdForUnheard(r, view)
 	}
-	r.CorrectionLag, r.CorrectionBacklog = l.corrections.lag(), l.corrections.backlog.Load()
+	r.CorrectionLag, r.CorrectionBacklog = l.corrections.longestWait(), l.corrections.backlog.Load()
 	if refused := cmp.Or(l.refused, l.refusing); refused != nil {
 		r.Refusing = refused.Message
 	}

@@ -228,7 +228,9 @@ func (m *Machine) Serve(method uint8, request []byte, reply func([]byte, error))
 func (m *Machine) Snapshot() replica.Snapshot {
 	s := m.state.clone()
 	return replica.Snapshot{Keep: s.firstNeeded(), Files: s.Parked.files(), Write: func(w io.Writer) error {
-		return codec.Write(w, s)
+		rest := *s
+		rest.Sources = nil
+		return codec.WriteWithList(w, &rest, "Sources", s.Sources)
 	}}
 }
 

@@ -343,6 +343,16 @@ func (r *run) forget(final, expired hop.Time, storedBefore time.Duration) {
 	old := func(s seqInterval) bool { return s.Latest < final && s.StoredAt < storedBefore }
 	r.Stored = slices.DeleteFunc(r.Stored, old)
 	r.Late = slices.DeleteFunc(r.Late, func(s seqInterval) bool { return !r.Stored.has(s.First) })
+	r.Stored, r.Pages = shrunk(r.Stored), shrunk(r.Pages)
+}
+
+// shrunk gives back the memory of a list that was far longer while finality was held.
+func shrunk[S ~[]E, E any](list S) S {
+	const usualRoom = 8
+	if cap(list) > 2*len(list)+usualRoom {
+		return append(make(S, 0, len(list)+1), list...)
+	}
+	return list
 }
 
 func (r run) clone() run {

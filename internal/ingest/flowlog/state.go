@@ -39,7 +39,7 @@ type state struct {
 	Undeclared lease.Position `cbor:",omitempty"`
 
 	Owned   [wire.Slots]bool
-	Sources []*source
+	Sources []*source `cbor:",omitempty"`
 	byName  map[string]placedSource
 	Orders  once.Record `cbor:",omitzero"`
 	// Giving is the slot move that this log has fenced, until it ends. Fenced and

@@ -1,0 +1,31 @@
+# held-finality-fills-memory: a few minutes of overload ran every node out of memory
+
+**Found by** [an hour at the Kestrel load](../where-the-fleet-breaks.md#an-hour), on nodes of 4 GiB.
+
+**Showed.** Corrections fell further behind in each redeploy, memory rose, and the kernel killed a node in the 47th minute.
+
+**Cause.** The first guess was a leak that follows redeploys and failed flows. But the heaps at 15 and 30 minutes were alike, and the records have another start:
+
+| From | What happened |
+|---|---|
+| 1,950 s | The hosts took 3 to 5 of 8 cores from two nodes. Ingest could not keep up, and probes began to keep backlogs |
+| 2,040 s | Live flows go first, and a backlog gets an eighth of their bytes. So finality stood still, for the rest of the run |
+| Then | Each log kept a checksum for each batch since, and 64 bytes for each gap between them. Windows stayed open, and the judge kept 32 in place of 13 |
+| 2,250 s | Memory was short, and all flows were refused. Each time that some was freed, live flows took it, so the backlog that held finality never got in |
+| 2,790 s | A snapshot of a log copied its sources and encoded them whole, which took twice their size again. The node was killed |
+
+The lag of corrections was also overstated. It was the time since a pass had last got to its end, though passes that give way reach all blocks in turn.
+
+**Fix.** Only finality frees that memory, and it waits for the oldest batch. So where memory is tight, live flows overtake a backlog that is 30 s old for 30 s at most. Then the log takes backlogs alone, and each live batch joins them after 5 s.
+A snapshot encodes one source at a time, and a run gives back the room of its lists once they are short again. The lag is that of the oldest lease that some block lacks.
+
+| Option | Why not |
+|---|---|
+| A small share for live flows, so that pages go on | Checksums are kept in pages of 32 batches, so one batch in 16 takes as much memory as all |
+| Oldest first on every node | With memory to spare, pages and new edges need not wait |
+| Only after 3 minutes | It was tried first. The nodes below lived, but their memory was already short, and finality stood still for over 11 minutes |
+| Closing windows sooner after refusals | A sender that the log does not know yet would have late flows. So finality still trails such a backlog by 5 to 10 minutes |
+
+**Cost.** On such a node, new edges and outages wait for the backlog. `LeasemapIngestRefusing` fires meanwhile.
+
+**Test.** `oldest_test.go` and `TestTheReportedLagIsThatOfTheOldestLeaseThatABlockLacks` in `internal/ingest/flowlog`.
