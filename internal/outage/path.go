@@ -77,7 +77,7 @@ func (p *path) now(w hop.Window) (c cell, ok bool) {
 // countRows gives each path its cell of this window.
 func (j *judging) countRows() {
 	var unknown strangers
-	old := j.Paths
+	old, hurt := j.Paths, j.hurtWays()
 	j.Paths, j.lent, j.spare = slices.Grow(j.spare[:0], roomFor(len(old))), j.spare != nil, nil
 	for rows := range byPath(j.signal.Rows) {
 		for len(old) > 0 && old[0].Compare(rows[0].Path) < 0 {
@@ -91,7 +91,7 @@ func (j *judging) countRows() {
 			if p := (path{Path: rows[0].Path}); j.count(&p, rows, nil) {
 				j.Paths = append(j.Paths, p)
 			}
-		default:
+		case !hurt[rows[0].Via]: // Otherwise they would only be more victims.
 			unknown.add(j.own(rows, nil))
 		}
 	}
@@ -99,6 +99,20 @@ func (j *judging) countRows() {
 		j.Withheld = cmp.Or(j.Withheld, j.w.At)
 	}
 	j.Paths = append(j.Paths, old...)
+}
+
+// hurtWays returns the Via of each path that is in an outage.
+func (l *detector) hurtWays() map[string]bool {
+	if len(l.Open) == 0 {
+		return nil
+	}
+	ways := map[string]bool{}
+	for i := range l.Paths {
+		if p := &l.Paths[i]; p.Outage != 0 && !ways[p.Via] {
+			ways[p.Via] = true
+		}
+	}
+	return ways
 }
 
 // isOpen reports whether a row's owners may yet change.
