@@ -118,6 +118,7 @@ A flow log whose leader has had no news of control for 5 s is in an outage too, 
 
 **Full disks** may need windows to close. So while ingest refuses for want of disk or memory, closing goes on as far as the sources allow, but not past
 what a refused sender may have. A refusal holds its windows for once or twice `outage-pause`, and at least 30 s. A flow log's new leader first waits as long.
+The same goes for a log whose backlogs have waited for a minute. If [its memory is tight](bugs/held-finality-fills-memory.md) too, both waits are only 30 s.
 
 **A partition.** A node that the cluster does not hear may still be running, and refusing the probes that can reach no other. So may one
 that is over 10 s behind it, as with a hung disk, which counts as having just gone for as long as it still passes batches on. A

@@ -17,15 +17,16 @@
 The lag of corrections was also overstated. It was the time since a pass had last got to its end, though passes that give way reach all blocks in turn.
 
 **Fix.** Only finality frees that memory, and it waits for the oldest batch. So where memory is tight, live flows overtake a backlog that is 30 s old for 30 s at most. Then the log takes backlogs alone, and each live batch joins them after 5 s.
+Closing pauses while a log refuses, but now goes on [behind such a backlog](../watermarks.md), as it does on a full disk.
 A snapshot encodes one source at a time, and a run gives back the room of its lists once they are short again. The lag is that of the oldest lease that some block lacks.
 
 | Option | Why not |
 |---|---|
 | A small share for live flows, so that pages go on | Checksums are kept in pages of 32 batches, so one batch in 16 takes as much memory as all |
 | Oldest first on every node | With memory to spare, pages and new edges need not wait |
-| Only after 3 minutes | It was tried first. The nodes below lived, but their memory was already short, and finality stood still for over 11 minutes |
-| Closing windows sooner after refusals | A sender that the log does not know yet would have late flows. So finality still trails such a backlog by 5 to 10 minutes |
+| Only after 3 minutes | It was tried first. The nodes lived, but their memory was already short |
+| Closing only 5 to 10 minutes behind a refusal, as on a full disk | That try had it. Each new leader waited again, and finality stood still until the run was stopped after 13 minutes |
 
-**Cost.** On such a node, new edges and outages wait for the backlog. `LeasemapIngestRefusing` fires meanwhile.
+**Cost.** On such a node, new edges and outages wait for the backlog. `LeasemapIngestRefusing` fires meanwhile. A sender that the cluster has never heard of, and that is refused then and waits over 30 s to try again, may have late flows.
 
 **Test.** `oldest_test.go` and `TestTheReportedLagIsThatOfTheOldestLeaseThatABlockLacks` in `internal/ingest/flowlog`.

@@ -122,7 +122,9 @@ func (a *admission) noteHeld(from hop.Time) {
 //
 // Invariant: what a node keeps of windows that are not final can't outgrow its memory through overload. Only finality
 // frees that, and it waits for the oldest batch. So live flows, which only open more windows, stop overtaking before memory is short.
-func (a *admission) oldestFirst() bool { return a.tight && a.heldFor > overtakingTicks }
+func (a *admission) oldestFirst() bool { return a.tight && a.overloaded() }
+
+func (a *admission) overloaded() bool { return a.heldFor > overtakingTicks }
 
 func (a *admission) update(c conditions) (refused *api.Error) {
 	c.uncounted += max(int64(a.unsaved/flowBytes), a.unsavedFlows)

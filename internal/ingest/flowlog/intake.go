@@ -237,7 +237,10 @@ func (in *intake) steer(c conditions) (refused *api.Error) {
 	defer in.mu.Unlock()
 	in.l.waiting, in.l.whyWaiting = in.waits.update(in.l.now(), in.shortage())
 	in.noteHeld(in.l.waiting.hold())
-	in.l.relief.watch(in.l.now(), c.full || in.oldestFirst(), in.l.m.cfg.starving(), c.pause)
+	if in.oldestFirst() {
+		in.l.relief.hurriedUntil = in.l.now() + c.pause
+	}
+	in.l.relief.watch(in.l.now(), c.full || in.overloaded(), in.l.m.cfg.starving(), c.pause)
 	in.l.relief.keepOut(cmp.Or(in.keptOut, hop.Forever), in.l.waiting.hold())
 	in.keptOut = 0
 	return in.update(c)

@@ -145,3 +145,28 @@ func (w *largestWrite) Write(data []byte) (int, error) {
 	w.bytes = max(w.bytes, len(data))
 	return w.Buffer.Write(data)
 }
+
+// Closing pauses while a log refuses, and only closing frees the memory for want of which it does.
+func TestWindowsCloseBehindABacklogThatDrainsUnderOverload(t *testing.T) {
+	for used, trails := range map[int64][2]time.Duration{1000: {5 * time.Minute, 11 * time.Minute}, 2400: {leastMemory, 3 * leastMemory}} {
+		b := startBusyLog(t, 0)
+		b.paused, b.view.Settings.OutagePause = true, 5*time.Minute
+		b.world.Node("a").SetMemory(platform.Memory{Used: used << 20, Limit: 3000 << 20})
+		b.world.Run(time.Second)
+		l := b.machine.leader.Load()
+		clock, _ := b.Clock()
+		reached := clock.Add(-time.Hour)
+		for second := range 1200 {
+			reached = reached.Add(time.Second)
+			var w Waiting
+			w.Add(0, reached)
+			b.machine.Room(&w)
+			b.world.Run(time.Second)
+			l.relief.unseen.Clock = clock.Add(time.Duration(second) * time.Second) // This log's clock stands still.
+			l.relief.pass(l.relief.unseen.Clock.Add(time.Second))
+		}
+		if behind := time.Duration(reached - l.relief.spared(l.now())); behind < trails[0] || behind > trails[1] {
+			t.Errorf("with %d MiB in use, windows may close to %v behind the backlog", used, behind)
+		}
+	}
+}

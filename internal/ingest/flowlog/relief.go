@@ -12,8 +12,8 @@ import (
 )
 
 // Closing pauses while a log refuses, for the senders that it can't know of. But open windows may be
-// what fills its disk, and then the refusals would never end. So a leader remembers how old the flows
-// are that it turns away, and while it is full it lets the windows before those close.
+// what fills a disk or some node's memory, and then the refusals would never end. So a leader remembers how old the flows
+// are that it turns away, and while it is full or overloaded it lets the windows before those close.
 
 const (
 	// leastMemory is more than a refused sender waits to try again.
@@ -30,6 +30,8 @@ type relief struct {
 	newer, older hop.Time
 	turnedAt     time.Duration
 	fullUntil    time.Duration
+	// Before hurriedUntil memory is leastMemory, since the node has no room for longer.
+	hurriedUntil time.Duration
 	// unseen pauses as the log does, but only for refusals that did not come by here. Blind says
 	// that there may have been some since its last reading.
 	unseen progress.Timekeeper
@@ -41,6 +43,9 @@ func (r *relief) watch(now time.Duration, full, starving bool, pause time.Durati
 	r.memory, r.blind = max(pause, leastMemory), r.blind || starving
 	if full {
 		r.fullUntil = now + r.memory
+	}
+	if now < r.hurriedUntil {
+		r.memory = leastMemory
 	}
 	if r.newer == 0 || now-r.turnedAt >= r.memory {
 		r.older, r.newer, r.turnedAt = cmp.Or(r.newer, hop.Forever), hop.Forever, now
