@@ -97,6 +97,12 @@ func (w *worker) keepUp() {
 	}
 }
 
+// rest gives back the memory that counts reuse, which is over half of a worker's.
+func (w *worker) rest() {
+	w.counted = join.Tally{}
+	w.joiner.Rest()
+}
+
 // count hands on a job's deltas, and only then turns to the disk.
 func (w *worker) count(job *countJob) {
 	l, cfg, p, k := w.l, w.l.m.cfg, job.step, job.block

@@ -27,6 +27,8 @@ const (
 	// restTime is how long a further worker stays after its last work. Starting another
 	// takes a count's time for each 200,000 leases.
 	restTime = 20 * time.Second
+	// A worker that has had no count for countedTime is only correcting.
+	countedTime = 5 * time.Second
 	// Tidying looks at every unsettled block, and an hour without leases leaves 18,000.
 	tidyEvery = time.Second
 )
@@ -118,6 +120,20 @@ func (ws *workers) affordable() int {
 	return min(ws.indexers(), max(leastWorkers, maxChanges/max(1, int(ws.all[0].changes.Load()))))
 }
 
+// cramped reports whether more workers would leave too little memory, above all for the indexes in the page cache.
+func (ws *workers) cramped() bool {
+	memory := ws.l.m.cfg.Env.Memory()
+	return memory.Limit > 0 && memory.Used > memory.Limit/2
+}
+
+// hiring is how many of those may get new blocks. The others stop once theirs have settled.
+func (ws *workers) hiring() int {
+	if ws.cramped() {
+		return min(ws.affordable(), leastWorkers)
+	}
+	return ws.affordable()
+}
+
 // at returns the worker in a place, which is about to be given work.
 func (ws *workers) at(place int) *worker {
 	if ws.all[place] == nil {
@@ -129,7 +145,7 @@ func (ws *workers) at(place int) *worker {
 
 // next returns each of the first n places in turn.
 func (ws *workers) next(n int) int {
-	ws.turn = (ws.turn + 1) % min(n, ws.affordable())
+	ws.turn = (ws.turn + 1) % min(n, ws.hiring())
 	return ws.turn
 }
 
@@ -190,7 +206,7 @@ func (ws *workers) dispatch() {
 // choose returns the place that is to get a job, or -1. It takes the first that will do, so
 // that the later workers fall idle when they can.
 func (ws *workers) choose(overdue bool) int {
-	indexers, last := ws.all[:ws.affordable()], ws.all[ws.indexers()]
+	indexers, last := ws.all[:ws.hiring()], ws.all[ws.indexers()]
 	if free := slices.IndexFunc(indexers, func(w *worker) bool { return w != nil && !w.busy }); free >= 0 {
 		return free
 	}
@@ -305,6 +321,8 @@ func (ws *workers) tidy() {
 			ws.all[place] = nil
 		case w.position.Load() < ws.oldest.Load() || w.position.Load() == ws.oldest.Load() && w.changes.Load() >= join.ManyChanges:
 			w.executor.Do(w.keepUp)
+		case now-w.offeredAt > countedTime && ws.cramped():
+			w.executor.Do(w.rest)
 		}
 	}
 	ws.at(0)

@@ -360,3 +360,20 @@ func TestAFormerLeadersIndexesAreDeletedInTheEnd(t *testing.T) {
 		}
 	}
 }
+
+// Passes are heavy while their indexes are not in the page cache, and each further worker takes more of that.
+func TestANodeWithHalfItsMemoryInUseGivesNewBlocksToTwoWorkers(t *testing.T) {
+	b := startBusyLog(t, 0)
+	b.world.Node("a").SetMemory(platform.Memory{Used: 1800 << 20, Limit: 3200 << 20})
+	b.world.Run(time.Minute)
+	c := &b.machine.leader.Load().corrections
+	for range 3 {
+		c.running, c.work = 1, 0
+		c.finish(&pass{work: 5 * workerShare}, true)
+		b.world.Run(6 * time.Second)
+	}
+	if b.workers != leastWorkers {
+		t.Errorf("heavy passes left %d workers", b.workers)
+	}
+	b.recover()
+}

@@ -87,6 +87,14 @@ func (c *counter) count(keys []hop.Key) {
 	}
 }
 
+// queueRoom returns for how many flows the queues have memory.
+func (c *counter) queueRoom() int {
+	if c.queues == nil {
+		return 0
+	}
+	return cap(c.queues.items) + len(c.queues.stage)
+}
+
 // drainQueues appends the sums of the queues to dst, and empties them. Sum is its memory.
 func (c *counter) drainQueues(dst []cell, sum *counter) []cell {
 	if c.queues == nil {

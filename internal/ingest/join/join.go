@@ -87,6 +87,9 @@ func New(leases Leases, fs platform.FS, dir string) *Joiner {
 	return j
 }
 
+// Rest gives back the memory in which blocks are indexed. An index that has not been stored is lost.
+func (j *Joiner) Rest() { j.indexer = indexer{} }
+
 // CopyFrom has the joiner copy a template's table, whenever that spares it making one. The template may be nil.
 func (j *Joiner) CopyFrom(t *Template) { j.owners.template = t }
 

@@ -83,7 +83,7 @@ const keptItems = 1 << 21
 
 // reset empties the lanes.
 func (l *lanes[T]) reset() {
-	if cap(l.items) > max(8*len(l.items), keptItems) {
+	if cap(l.items) > max(3*len(l.items), keptItems) {
 		l.items = nil
 	}
 	l.items = l.items[:0]

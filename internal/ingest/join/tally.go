@@ -229,9 +229,26 @@ func (t *Tally) Drain(layout hop.Layout) [][]hop.Delta {
 	}
 	clear(t.deltas)
 	clear(t.last[:])
-	// The largest counter goes to the first window of the next step.
-	slices.SortStableFunc(t.spare, func(a, b *counters) int { return len(a[0].cells) - len(b[0].cells) })
+	t.tidySpares()
 	return deltas
+}
+
+// tidySpares has the largest counter go to the first window of the next step. Any may get a whole block in its turn, so
+// all but the largest give up their queues once those have room for keptItems together.
+func (t *Tally) tidySpares() {
+	slices.SortStableFunc(t.spare, func(a, b *counters) int {
+		return cmp.Or(a[0].queueRoom()-b[0].queueRoom(), len(a[0].cells)-len(b[0].cells))
+	})
+	kept := 0
+	for _, spare := range slices.Backward(t.spare) {
+		for m := range spare {
+			if room := spare[m].queueRoom(); kept > 0 && kept+room > keptItems {
+				spare[m].queues = nil
+			} else {
+				kept += room
+			}
+		}
+	}
 }
 
 // gather empties the counters of a delta into t.cells, in order. A window's flows come before what is split from them, and its main shelf before the others.
