@@ -149,8 +149,16 @@ func (c *chain) before(again func(reading) bool) int {
 	return n
 }
 
+// stoppedShort reports whether the chain ends before the present of its pass, with a window that need not be read again.
+func (c *chain) stoppedShort() bool {
+	return len(c.links) > 0 && c.asOf == c.tip().end.Start() && !c.tip().filling()
+}
+
 // headFrom returns the first window that a head pass would read.
 func (c *chain) headFrom() hop.Window {
+	if c.stoppedShort() {
+		return c.tip().end
+	}
 	if n := c.before(reading.filling); n > 0 {
 		return c.links[n-1].end
 	}

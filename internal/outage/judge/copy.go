@@ -36,6 +36,12 @@ type copier struct {
 	volumes []*volume
 	last    View
 	calling bool
+	// sent is the last reply that had a view's recent records. Those may take a second to encode, and every other node wants the same.
+	sent struct {
+		serial  uint64
+		through hop.Window
+		data    []byte
+	}
 }
 
 // copy asks for a view, unless a call is under way. That node decides how long to wait, so its reply ends the wait of all who were there.
@@ -102,9 +108,19 @@ func (s *Stage) serve(request []byte, reply func([]byte, error)) {
 		if v == nil {
 			reply(nil, errNoView)
 		} else {
-			s.quick.Do(func() { reply(codec.Append(nil, v.replyTo(req)), nil) })
+			s.quick.Do(func() { reply(s.copier.encodeReply(v, req), nil) })
 		}
 	})
+}
+
+func (c *copier) encodeReply(v *View, req viewRequest) []byte {
+	if req.Serial == v.Serial {
+		return codec.Append(nil, v.replyTo(req))
+	}
+	if sent := &c.sent; sent.data == nil || sent.serial != v.Serial || sent.through != req.Through {
+		sent.serial, sent.through, sent.data = v.Serial, req.Through, codec.Append(nil, v.replyTo(req))
+	}
+	return c.sent.data
 }
 
 func (v *View) replyTo(req viewRequest) viewReply {

@@ -151,3 +151,32 @@ func TestALongPassGoesOnAfterAFailedRead(t *testing.T) {
 	r.unreadable = 0
 	r.wantLiveOutage(3 * time.Second)
 }
+
+// In a mass failure a window may take longer to judge than it lasts, so no pass ever reaches the present.
+func TestAJudgeThatIsSlowerThanTheClockShowsEachWindowThatItHasJudged(t *testing.T) {
+	for name, leader := range map[string]int{"the same leader": 0, "a new leader": 1} {
+		t.Run(name, func(t *testing.T) {
+			r := newLargeRig(t, 100*time.Millisecond)
+			r.Run(5 * time.Minute)
+			since, n := r.window(), r.nodes[leader]
+			r.cost, r.failing = 12*time.Second, [][2]hop.Window{{since, since + 100}}
+			if leader > 0 {
+				r.nodes[0].stage.Close()
+				r.nodes[0].machine.Lead(false)
+				n.machine.Lead(true)
+			}
+			r.Run(time.Duration(1+2*leader) * time.Minute)
+			v := n.stage.Latest()
+			if len(v.Ongoing()) != 1 || v.AsOf > r.Clock().Add(-r.cost) {
+				t.Fatalf("it has %+v with %+v at %v", v.Ongoing(), v.header, r.Clock())
+			}
+			if r.Run(2 * time.Minute); n.stage.Latest().AsOf < v.AsOf.Add(80*time.Second) {
+				t.Errorf("in 2 minutes its view went on by %v", time.Duration(n.stage.Latest().AsOf-v.AsOf))
+			}
+			r.cost = 100 * time.Millisecond
+			if r.Run(time.Minute); n.ask().AsOf < r.Clock().Add(-overdue) || n.ask().Lacks(since, r.window()) {
+				t.Errorf("it has not caught up: %+v", n.ask().header)
+			}
+		})
+	}
+}
