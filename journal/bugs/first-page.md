@@ -11,4 +11,4 @@ Ending that as the first window settles would be simpler, but would take back th
 
 **Cost.** In those minutes, a ghost whose calls get through and then fail can be a provisional victim. The judge's book has one more field, which 0.6.0 drops.
 
-**Tests.** `TestAnOutageShowsBeforeTheFirstWindowHasSettled` in `internal/outage/observe`, and `test/known/brinks/first-page.py`. `TestOpenWindowsNameTheServicesWhoseNewCallersFail` now begins after history's first windows.
+**Tests.** `TestAnOutageShowsBeforeTheFirstWindowHasSettled` in `internal/outage/observe`. The script that showed it passed too, and is deleted. `TestOpenWindowsNameTheServicesWhoseNewCallersFail` now begins after history's first windows.

@@ -97,20 +97,19 @@ func (c *Catalog) UnsealedHour() (Span, bool) {
 	return hour, !pending && !c.Drafting && len(c.from(0, hour.Start)) == 0
 }
 
-// UnsummedHour returns the oldest hour that has flows and lacks its own file.
+// UnsummedHour returns the oldest hour that has flows and lacks its own final file.
 func (c *Catalog) UnsummedHour() (Span, bool) {
-	var after hop.Window
-	if hours := c.Levels[levelOf(Span{Length: Hour})]; len(hours) > 0 {
-		after = hours[len(hours)-1].End()
-	}
-	if minutes := c.from(0, after); len(minutes) > 0 && !c.Drafting {
+	if minutes := c.from(0, c.finalEnd(levelOf(Span{Length: Hour}))); len(minutes) > 0 {
 		return Span{Start: Floor(minutes[0].Start, Hour), Length: Hour}, true
 	}
 	return Span{}, false
 }
 
-// WithOnly adds the file of UnsealedHour or UnsummedHour. That hour and all before it then have no detail.
+// WithOnly adds the file of UnsealedHour or UnsummedHour. That hour and all before it then have no detail and no drafts.
 func (c *Catalog) WithOnly(hour File) *Catalog {
+	if c.Drafting {
+		c = c.ExactTo(hour.End())
+	}
 	next := c.With(hour)
 	next.Fine = hour.End()
 	next.dropExpired()
@@ -128,11 +127,7 @@ func (c *Catalog) SealedTo(w hop.Window) *Catalog {
 // ones come first, so that the longer can be made from them.
 func (c *Catalog) NextRollUp() (Span, bool) {
 	for level := 1; level < len(Lengths); level++ {
-		after := Ceil(c.Start, Lengths[level])
-		files := c.Levels[level]
-		if final := sort.Search(len(files), func(i int) bool { return files[i].Draft != 0 }); final > 0 {
-			after = max(after, files[final-1].End())
-		}
+		after := max(Ceil(c.Start, Lengths[level]), c.finalEnd(level))
 		if span, ok := c.firstWithParts(level, after); ok && span.End() <= c.ExactBefore() {
 			return span, true
 		}
@@ -141,6 +136,15 @@ func (c *Catalog) NextRollUp() (Span, bool) {
 		}
 	}
 	return Span{}, false
+}
+
+// finalEnd returns the end of a level's last file that is no draft, or 0.
+func (c *Catalog) finalEnd(level int) hop.Window {
+	files := c.Levels[level]
+	if final := sort.Search(len(files), func(i int) bool { return files[i].Draft != 0 }); final > 0 {
+		return files[final-1].End()
+	}
+	return 0
 }
 
 // firstWithParts returns the first span of a level, from a window on, that has files of the level below.

@@ -103,7 +103,7 @@ func (m *Machine) keep() {
 		m.mend(s, err)
 		return
 	}
-	m.adoptSummed(s, detailStart(view))
+	m.adoptSummed(s, min(detailStart(view), marks.resolved))
 	m.expire(s, view, s.sealable(marks), marks.resolved)
 	catalog, final := s.catalog, s.sealable(marks)
 

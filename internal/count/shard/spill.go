@@ -214,7 +214,9 @@ func (r *spillReader) read(file io.ReaderAt, blocks []spillBlock) error {
 	last := blocks[len(blocks)-1]
 	size := int(last.offset-blocks[0].offset) + int(last.size)
 	r.data = slices.Grow(r.data[:0], size)[:size]
-	if n, err := file.ReadAt(r.data, blocks[0].offset); n < size {
+	if n, err := file.ReadAt(r.data, blocks[0].offset); n < size && errors.Is(err, io.EOF) {
+		return platform.ErrDamaged
+	} else if n < size {
 		return err
 	}
 	for _, b := range blocks {

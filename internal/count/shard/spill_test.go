@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
+	"github.com/leasemap/leasemap/internal/cluster/platform"
 )
 
 // With every lease late, each step changes every open window. Each used to be read back and
@@ -76,5 +77,11 @@ func TestSpillsKeepOnlyTheSpareFilesOpen(t *testing.T) {
 	}
 	if s.a.Close(); dir.open.Load() != 0 {
 		t.Fatalf("%d files are left open", dir.open.Load())
+	}
+}
+
+func TestASpillThatIsCutShortIsDamaged(t *testing.T) {
+	if err := new(spillReader).read(bytes.NewReader([]byte{1}), []spillBlock{{size: 10}}); !errors.Is(err, platform.ErrDamaged) {
+		t.Errorf("the read gives %v, which stops no node", err)
 	}
 }

@@ -14,7 +14,7 @@ func (m *Machine) fetchSummed(s *state, lost history.Span) {
 	if m.closed || view == nil || s != m.state.Load() || lost.Length >= history.Hour || !s.catalog.Has(lost) {
 		return
 	}
-	hour, ok := summable(s.catalog, detailStart(view))
+	hour, ok := summable(s.catalog, min(detailStart(view), s.currentMarks(view).resolved))
 	if ok && hour.Start <= lost.Start {
 		m.fetchInstead(s, hour, &m.summed)
 	}
@@ -31,24 +31,28 @@ func (m *Machine) fetchInstead(s *state, span history.Span, fetched *history.Fil
 		if err != nil {
 			return
 		}
-		if file, err := m.store.Stat(span); err == nil && s == m.state.Load() {
+		if file, err := m.store.Stat(span); err == nil && s == m.state.Load() && !m.closed {
 			*fetched = file
+			m.keep() // Hundreds more may be lost.
 		}
 	})
 }
 
-// adoptSummed takes the hour that was fetched, if any. No job may be running.
-func (m *Machine) adoptSummed(s *state, detailStart hop.Window) {
+// adoptSummed takes the hour that was fetched, if it ends by a window. No job may be running.
+func (m *Machine) adoptSummed(s *state, before hop.Window) {
 	file := m.summed
 	m.summed = history.File{}
-	if hour, ok := summable(s.catalog, detailStart); ok && hour == file.Span {
+	if hour, ok := summable(s.catalog, before); ok && hour == file.Span {
 		m.config.Env.Log().Info("took a peer's hour in place of detail that can't be repaired", "shard", m.config.Shard, "file", hour.Name())
-		s.setCatalog(s.catalog.WithOnly(file))
+		drafted := s.catalog.Drafting
+		if s.setCatalog(s.catalog.WithOnly(file)); drafted {
+			s.setSeen(lastSeens{sealed: &lastSeen{}}) // It lacks what was parked.
+		}
 	}
 }
 
-// summable returns the oldest hour that lacks its own file, if it is sealed and its detail may go.
-func summable(c *history.Catalog, detailStart hop.Window) (history.Span, bool) {
+// summable returns the oldest hour that lacks its own file, if it is sealed. Before is how far windows are resolved, and their detail may go.
+func summable(c *history.Catalog, before hop.Window) (history.Span, bool) {
 	hour, ok := c.UnsummedHour()
-	return hour, ok && hour.End() <= min(c.Sealed, detailStart)
+	return hour, ok && hour.End() <= min(c.Sealed, before)
 }

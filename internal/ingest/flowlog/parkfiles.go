@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"path"
 	"slices"
 	"strconv"
@@ -108,7 +107,7 @@ func (f *ledgerFiles) read(g *segment) ([]byte, error) {
 		return g.Data, nil
 	}
 	data, err := platform.ReadFile(f.m.cfg.Env.FS(), path.Join(f.m.cfg.Files.Dir(), g.file()))
-	if errors.Is(err, platform.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
+	if err != nil {
 		f.m.group.Executor().Do(func() { f.repair(segment{ID: g.ID}) })
 	}
 	return data, err
