@@ -81,7 +81,7 @@ func (e *Engine) readCallSeries(base, r *reading, ds []difference, done func(ear
 	e.gather(len(sides), func(i int, finish func()) {
 		q := &sides[i].question
 		p := sides[i].between(at).during(windowInterval{q.From, max(q.From, q.Settled)})
-		if p.fleet == nil { // Regions share no series of relays.
+		if p.withRelays = true; p.fleet == nil {
 			p.question.Ways = relays
 		}
 		e.readSeries(p, pairs, func(series *reading) {

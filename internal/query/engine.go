@@ -91,6 +91,8 @@ type Engine struct {
 	allStops       *recent[*Share]
 	graphs         *recent[graph]
 	recentBackends *recent[lent]
+	// unowned has the flows to other regions' addresses with no owner, by range.
+	unowned *recent[int64]
 
 	// directories has the fleet's names, if this is a region.
 	directories directories
@@ -106,6 +108,7 @@ func New(cfg Config) *Engine {
 	return &Engine{
 		cfg: cfg, leased: leasedNames{index: &search.Index{}},
 		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, cfg.Resume),
+		unowned:        newRecent[int64](maxRecentUnowned, cfg.Resume),
 		recentBackends: newRecent[lent](maxRecentBackends, cfg.Resume), allStops: newRecent[*Share](maxKeptStops, cfg.Resume),
 	}
 }

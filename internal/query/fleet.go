@@ -228,7 +228,7 @@ func (p *plan) request() *Request {
 	req := &Request{
 		Callers: end(q.Caller, q.Callers, f.callers), Callees: end(q.Callee, q.Callees, f.callees),
 		Asked: p.asked, Now: p.now, Selection: p.selection.at(f.version), Resolve: !f.resolved, Judge: p.judged, Ending: p.judged && f.latest && !f.resolved,
-		Alone: f.only != "" && !f.resolved,
+		Alone: f.only != "" && !f.resolved, WithRelays: p.withRelays,
 	}
 	for _, pair := range q.Pairs {
 		req.Pairs = append(req.Pairs, [2]string{p.names.Name(pair.Caller()), p.names.Name(pair.Callee())})

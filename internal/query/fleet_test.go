@@ -213,3 +213,46 @@ func TestAnEdgesRegionsHaveItsRequests(t *testing.T) {
 	}
 	want(t, parts, "[west 0 45 east 5 5]")
 }
+
+func (f *twoRegions) changes(t *testing.T, filter Filter) *api.ChangesAnswer {
+	t.Helper()
+	return ask(t, func(done func(*api.ChangesAnswer, *api.Error)) {
+		New(Config{Node: f.east, Host: f.east, Fleet: f}).Changes(Comparison{Filter: filter, Factor: DefaultFactor}, done)
+	})
+}
+
+func TestARegionIsSureOfNoChangeThatOneClusterDoubts(t *testing.T) {
+	for name, c := range map[string]struct {
+		callee string
+		play   func(*querytest.Node)
+	}{
+		"a virtual IP has rejected late calls": {"shop/orders", func(n *querytest.Node) {
+			n.Add(0, ago(500), 100, "web", "shop/orders")
+			late := on(80, n.Add(0, ago(200), 100, "web", "shop/vip"))
+			late.Fail(100)
+			late.Late = true
+		}},
+		"a gateway calls in bursts": {"shop/orders", func(n *querytest.Node) {
+			giveRole(n, "gw", api.RoleGateway)
+			for at := 130; at <= 720; at += 10 {
+				relayed(n, at, 1, "gw", "shop/orders")
+			}
+			for _, at := range []int{200, 250, 300, 600} {
+				relayed(n, at, 200, "gw", "shop/orders")
+			}
+		}},
+	} {
+		alone, f := newFronted(), newTwoRegions()
+		regions := f.west.Control.Regions
+		f.west = newFronted()
+		f.west.Control.Regions = regions
+		c.play(alone)
+		c.play(f.west)
+		filter := Filter{Callee: c.callee, Range: Range{To: ago(120).UTC()}}
+		for where, a := range map[string]*api.ChangesAnswer{"one cluster": changesOf(t, alone, filter), "regions": f.changes(t, filter)} {
+			if a.TotalVanished+a.TotalChanged > 0 || a.Doubtful.TotalVanished+a.Doubtful.TotalChanged != 1 {
+				t.Errorf("if %s, the changes in %s are %+v and %+v, and doubts %+v", name, where, a.Vanished, a.Changed, a.Doubtful)
+			}
+		}
+	}
+}

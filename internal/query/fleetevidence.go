@@ -79,6 +79,13 @@ func locateEvidence(regions *control.Regions, a *api.ExplainAnswer) api.ExplainA
 	return evidence
 }
 
+// withholdSamples keeps raw flows in their region. What is summed from them may leave.
+func withholdSamples(a *api.ExplainAnswer) {
+	if len(a.Samples) > 0 {
+		a.Samples, a.Warnings = nil, append(a.Warnings, api.Warning{Code: api.WarnSamplesMissing, Message: "Raw flows stay in the region that took them. Ask one of its nodes for samples."})
+	}
+}
+
 // explainFleet is explain for a plan about the fleet.
 func (e *Engine) explainFleet(p plan, f Filter, by api.By, shares int, done func(*api.ExplainAnswer, *api.Error)) {
 	var (

@@ -34,6 +34,7 @@ func (e *Engine) readFarIncidents(r *reading, done func(use func())) {
 	p.selection, p.ending = joinable, nil
 	e.read(p, func(all *reading) {
 		done(func() { // If a region is missing, an old id still finds its successor.
+			r.takeEnds(all.outages)
 			r.merged.incidentIDs = map[recordKey]string{}
 			for _, in := range incidentsOf(all.outages) {
 				id := in.id()

@@ -170,6 +170,9 @@ func (p plan) merge(replies []reply) *reading {
 	r.mergeLogs()
 	r.miss(cmp.Or(p.budget.over(), lacking(replies), r.lackingLost()))
 	r.placeMarks()
+	if len(replies) > 1 && r.selection != nil { // Only then are a record's victims all there.
+		r.endAbandoned()
+	}
 	return r
 }
 

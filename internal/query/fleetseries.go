@@ -43,12 +43,17 @@ func (s *sharer) way(p *plan, places []Place) (shard.PairPath, bool) {
 	return shard.PairPath{Pair: shard.NewPair(ids[0], ids[last]), Via: collapse.NewVia(ids[1:last]...)}, true
 }
 
-// addArriving adds the series of the request's arriving edges to a sum. The labels of r then cover them.
-func (s *sharer) addArriving(p plan, r *reading, sum *shard.Part, done func()) {
+// addArriving adds the series of the request's arriving edges to a sum, and the relays of some pairs to their rows if those are wanted. The labels of r then cover them.
+func (s *sharer) addArriving(p plan, r *reading, pairs map[shard.Pair]int, sum *shard.Part, done func()) {
 	n, rows := len(sum.Points), map[shard.PairPath]int{}
 	for _, places := range s.req.Arriving {
 		if way, known := s.way(&p, places); known {
 			rows[way] = slices.Index(s.req.Pairs, [2]string{places[0].Service, places[len(places)-1].Service})
+		}
+	}
+	for pair, row := range pairs {
+		if s.req.WithRelays && p.isMiddlebox(pair.Caller()) {
+			rows[shard.PairPath{Pair: pair, Relay: true}] = row
 		}
 	}
 	var plans []plan

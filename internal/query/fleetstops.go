@@ -72,6 +72,9 @@ func (r *reading) takeFindings(share *Share, t *translation) error {
 	if v == nil {
 		return nil
 	}
+	for _, pair := range v.Unseen {
+		r.markUnseen(shard.Renaming(t.id).Pair(pair), false)
+	}
 	for _, l := range v.Labels {
 		key := labelKey{t.id(l.Caller), t.id(l.Entry), t.id(l.Callee)}
 		sum := m.labels[key]

@@ -111,7 +111,7 @@ func (p plan) overTime() plan {
 	q.Kind, q.Step, q.Quiet = shard.Series, shard.RetentionOf(p.view).SeriesStep(q.From, q.To), false
 	for i := 0; p.merged != nil && i < len(p.merged.replies); i++ { // Another region may keep the range only by the hour.
 		if share := p.merged.replies[i].share; share != nil {
-			q.Step = max(q.Step, share.Step)
+			q.Step = max(q.Step, share.Kept.SeriesStep(q.From, q.To))
 		}
 	}
 	return p

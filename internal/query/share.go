@@ -25,8 +25,10 @@ type Request struct {
 	Pairs            [][2]string `cbor:",omitempty"`
 	// Arriving has more edges for a series to count: the caller, middleboxes and callee of each.
 	Arriving [][]Place `cbor:",omitempty"`
-	Asked    control.Span
-	Now      hop.Time
+	// WithRelays has the series of each pair count its relays too.
+	WithRelays bool `cbor:",omitempty"`
+	Asked      control.Span
+	Now        hop.Time
 	// Resolve asks what the ends stand for, and Ending for the edges at the end of the range.
 	Resolve, Ending bool `cbor:",omitempty"`
 	// Judge asks for the outages that bear on the question, and for its Findings and stops.
@@ -82,8 +84,8 @@ type Share struct {
 	Restored bool `cbor:",omitempty"`
 	// Lost has, for each peer that has been replaced by an empty cluster, the time before which its flows are gone.
 	Lost map[string]hop.Time `cbor:",omitempty"`
-	// Step is the finest in which the region can give the range as a series.
-	Step hop.Window `cbor:",omitempty"`
+	// Kept says which time the region keeps only by the hour.
+	Kept shard.Retention `cbor:",omitzero"`
 	// Missing says why some of the region's data could not be read, or is empty.
 	Missing  string `cbor:",omitempty"`
 	Coverage api.Coverage
@@ -141,9 +143,14 @@ type sharer struct {
 	warnings warnings
 }
 
-// Share answers another region's request, or this one's, from this region alone.
+// Share answers another region's request, from this region alone.
 func (e *Engine) Share(req *Request, budget *Budget, done func(*Share, error)) {
-	e.shareAt(nil, req, budget, done)
+	e.shareAt(nil, req, budget, func(share *Share, err error) {
+		for i := 0; share != nil && i < len(share.Evidence); i++ {
+			withholdSamples(&share.Evidence[i])
+		}
+		done(share, err)
+	})
 }
 
 // shareAt is Share at a view's watermarks, or at the present ones if the view is nil.
@@ -306,6 +313,10 @@ func (s *sharer) encode(part *shard.Part) []byte {
 
 // addRows adds a reading's parts as one, and the findings on them if those are wanted.
 func (s *sharer) addRows(r *reading, done func(*reading)) {
+	s.addUnowned(r, func() { s.addParts(r, done) })
+}
+
+func (s *sharer) addParts(r *reading, done func(*reading)) {
 	var all shard.Part
 	for _, part := range r.parts {
 		part.Edges, part.Through, part.Relays, part.Links, part.Vouched, part.VouchedRelays = nil, nil, nil, nil, nil, nil
@@ -378,7 +389,7 @@ func (s *sharer) addSeries(p plan, done func(*reading)) {
 				next(pairs[len(r.question.Pairs):], first)
 				return
 			}
-			s.addArriving(p, first, &all, func() {
+			s.addArriving(p, first, rows, &all, func() {
 				s.share.Part = all.Append(nil, s.req.Version())
 				done(first)
 			})
@@ -408,7 +419,7 @@ func (s *sharer) finish(r *reading) *Share {
 	share.From, share.To, share.Recent = q.From, q.To, q.Recent
 	share.Marks = Marks{AsOf: r.asOf, Settled: q.Settled.Start(), Final: q.Final.Start()}
 	share.Restored = slices.Contains(r.view.Retreated(), s.regions.Name)
-	share.Lost, share.Step = lostBefore(s.regions, q.From.Start()), shard.RetentionOf(r.view).SeriesStep(q.From, q.To)
+	share.Lost, share.Kept = lostBefore(s.regions, q.From.Start()), shard.RetentionOf(r.view)
 	if r.missing != nil {
 		share.Missing = r.missing.Error()
 	}

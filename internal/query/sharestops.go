@@ -1,6 +1,7 @@
 package query
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
@@ -16,6 +17,8 @@ type Findings struct {
 	Labels []SharedLabel `cbor:",omitempty"`
 	// BeyondFronts is an encoded part, which has the reading's as unmatched rows. Rejected is another, with its rejected rows.
 	BeyondFronts, Rejected []byte
+	// Unseen has the reading's pairs.
+	Unseen []shard.Pair `cbor:",omitempty"`
 }
 
 // A SharedLabel is that of some unconfirmed flows. Entry is shard.Any for those of a whole pair.
@@ -79,6 +82,9 @@ func (s *sharer) addVirtualIPs(r *reading) {
 		}
 	}
 	s.share.Findings = &Findings{BeyondFronts: s.encodeUncounted(r, r.beyondVirtualIPs), Rejected: s.encode(&rejected)}
+	for _, pair := range slices.Sorted(maps.Keys(r.unseen)) {
+		s.share.Findings.Unseen = append(s.share.Findings.Unseen, shard.Renaming(s.use).Pair(pair))
+	}
 }
 
 // addOutages adds the records that may bear on the request. Any middlebox may be on its edges, and any relay may carry them.

@@ -6,6 +6,6 @@
 
 **Cause.** The asker chose the step by its own retention alone.
 
-**Fix.** Each share of the edges says its finest step, and the series takes the coarsest.
+**Fix.** Each share of the edges says which time its region keeps only by the hour, and the series takes the coarsest step.
 
 **Test.** `TestEveryRegionCountsTheRangeThatOneHasWidenedToHours` in `test/e2e`.

@@ -142,3 +142,20 @@ func TestARegionGivesTheBackendsOfAVirtualIP(t *testing.T) {
 		wantRows(t, asked.name+" gives the backends", asked.finalEdges("callee=svc:cart&"+during(s.start, s.at(60))).Backends, "cart")
 	}
 }
+
+func TestCallsToAnotherRegionsUnownedAddressesCountAsUnattributed(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	all := startRegions(t, "east", "west")
+	join(all, 0)
+	east, west, s := all[0], all[1], newRegionScene(all)
+	s.calls(1, east, "web", east.host("checkout"), 0, 60, false)
+	s.calls(3, east, "web", west.ip(999), 30, 60, false)
+	s.send(60, all...)
+	for from, want := range map[int]string{0: "", 30: "In east: 75% of all flows"} {
+		a := west.finalEdges("callee=checkout&" + during(s.at(from), s.at(from+30)))
+		if said := warningOf(a.Coverage, api.WarnUnattributed); !strings.HasPrefix(said, want) || (said == "") != (want == "") {
+			t.Errorf("from %d s on it says %q", from, said)
+		}
+	}
+}

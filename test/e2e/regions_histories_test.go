@@ -363,8 +363,11 @@ func checkOtherViews(t *testing.T, all []*region, h *fleetHistory) {
 			t.Errorf("a sample's caller is %+v", s.SrcHolder)
 		}
 	}
-	if b := explained.Breakdown; b == nil || b.Flows != byCaller["cart"] || b.EdgeFlows != b.Flows || len(counted) < 2 {
+	if b := explained.Breakdown; b == nil || b.Flows != byCaller["cart"] || b.EdgeFlows != b.Flows || !maps.Equal(counted, map[string]bool{"north": true}) {
 		t.Errorf("%d flows are explained by %+v, with samples from %v", byCaller["cart"], b, counted)
+	}
+	if said := warningOf(explained.Coverage, api.WarnSamplesMissing); !strings.HasPrefix(said, "In east, west: Raw flows stay") {
+		t.Errorf("of the other regions' samples it says %q", said)
 	}
 	found := ok[api.ServicesAnswer](all[0].cluster, "/v1/services?q=private", nil)
 	if got := fmt.Sprint(found.Total, found.Services); got != "3 [{private-to-east service} {private-to-west service} {private-to-north service}]" {

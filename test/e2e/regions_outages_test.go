@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -112,5 +113,59 @@ func TestCallsToAddressesThatAnotherRegionReleasedAreTheirLastOwnersOutage(t *te
 	for _, r := range all {
 		wantRows(t, r.name+"'s outages", s.outageRows(r, during(s.start, s.at(120))),
 			"checkout[east] failing from 60 pages=true: web@west[] 120", "stock[east] failing from 60 pages=true: cart@west[] 120")
+	}
+}
+
+func TestAProxyThatDiesPagesThoughItsBackendRunsOnlyInAnotherRegion(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	all := startRegions(t, "east", "west")
+	join(all, 0)
+	east, west, s := all[0], all[1], newRegionScene(all)
+	s.lease(west, 0, "ledger", west.ip(99))
+	s.events[east] = append(s.events[east], api.Event{Kind: api.Route, Time: s.start, Service: "proxy", Port: 443, Backend: "ledger"})
+	s.calls(5, east, "cart", east.host("proxy"), 0, 60, false)
+	s.calls(5, east, "proxy", west.ip(99), 0, 60, false)
+	s.calls(5, east, "cart", east.host("proxy"), 60, 120, true)
+	s.calls(5, west, "web", west.ip(99), 0, 120, false)
+	s.send(120, all...)
+	rows := slices.DeleteFunc(s.outageRows(west, during(s.start, s.at(120))), func(row string) bool { return !strings.Contains(row, "pages=true") })
+	wantRows(t, "the pages", rows, "proxy[east] failing from 60 pages=true: cart@east[] 300")
+}
+
+// West's checkout is down for two minutes. Meanwhile east's cart is switched to east's own, or else it only backs off.
+func TestAnOutageEndsOnceAnotherRegionHasSeenItRecoverAndItsOwnCallersHaveLeft(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	all := startRegions(t, "east", "west")
+	join(all, 0)
+	east, west, s := all[0], all[1], newRegionScene(all)
+	for _, callee := range []string{"checkout", "stock"} {
+		for _, r := range all {
+			s.calls(3, r, "cart", west.host(callee), 0, 120, false)
+			s.calls(3, r, "cart", west.host(callee), 120, 220, true)
+		}
+		s.calls(3, west, "cart", west.host(callee), 220, 240, true)
+		s.calls(3, west, "cart", west.host(callee), 240, 1500, false)
+	}
+	s.calls(3, east, "cart", east.host("checkout"), 220, 1500, false)
+	for second := 300; second < 1500; second += 300 {
+		s.calls(3, east, "cart", west.host("stock"), second, second+10, true)
+	}
+	s.send(1500, all...)
+	for _, r := range all {
+		for _, from := range []int{0, 1200} {
+			span := during(s.at(from), s.at(1500))
+			var paging []string
+			for _, row := range s.outageRows(r, span) {
+				if strings.Contains(row, "pages=true") {
+					paging = append(paging, strings.Split(row, "[")[0])
+				}
+			}
+			wantRows(t, r.name+"'s pages", paging, "stock")
+			if a := r.finalEdges("callee=checkout&" + span); a.TotalOngoing > 0 || (len(a.Failing) > 0) != (from == 0) {
+				t.Errorf("from %d s on, %s has the failing rows %q", from, r.name, failingRows(a.Failures))
+			}
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/compat"
@@ -295,9 +296,20 @@ func (t *stepping) lacksAddress(in *Input, p party) bool {
 	if t.holding == nil {
 		t.holding = in.directory.table.Holding()
 	}
-	id, known := roster{in, p.Name}.id(p.Region)
-	return !known || !t.holding(id, in.End.Start()-1)
+	own, end := roster{in, p.Name}, in.End.Start()
+	holdsIn := func(region string) bool {
+		id, known := own.id(region)
+		return known && t.holding(id, end-1)
+	}
+	if holdsIn(p.Region) {
+		return false
+	}
+	// A route names no region. So a name that has had no workload in one stands for its namesakes.
+	return !slices.ContainsFunc(own.otherRegions(), holdsIn) || len(own.Workloads(end.Add(-ownWithin), end, false)) > 0
 }
+
+// ownWithin is how lately a service must have had a workload in a region for that region's routes to mean it.
+const ownWithin = 15 * time.Minute
 
 // tryStep adds a service as it is after its share of the input, unless it is forgotten.
 func (t *stepping) tryStep(s service, own *share) {

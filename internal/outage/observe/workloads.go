@@ -87,14 +87,18 @@ func (r roster) id(region string) (hop.ServiceID, bool) {
 	return r.directory.table.Service(r.directory.regions.StoredName(region, r.name.Service))
 }
 
+func (r roster) otherRegions() []string {
+	regions := []string{r.directory.regions.Name}
+	for _, peer := range r.directory.regions.Peers {
+		regions = append(regions, peer.Name)
+	}
+	return slices.DeleteFunc(regions, func(region string) bool { return region == r.name.Region })
+}
+
 func (r roster) Workloads(from, to hop.Time, elsewhere bool) (all []outage.Workload) {
 	regions := []string{r.name.Region}
 	if elsewhere {
-		regions = []string{r.directory.regions.Name}
-		for _, peer := range r.directory.regions.Peers {
-			regions = append(regions, peer.Name)
-		}
-		regions = slices.DeleteFunc(regions, func(region string) bool { return region == r.name.Region })
+		regions = r.otherRegions()
 	}
 	for _, region := range regions {
 		id, known := r.id(region)

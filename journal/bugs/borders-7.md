@@ -1,0 +1,11 @@
+# borders-7: a dead proxy's healthy backend in another region got its page
+
+**Found by** a tester, as borders-7.
+
+**Showed.** The backend was called unready, and the proxy was its victim.
+
+**Cause.** The route names the proxy's own region's id for the backend, and that id holds no address.
+
+**Fix.** A name that has had no workload in a region for 15 minutes lacks an address only if its namesakes do too. One that has just been drained there still counts as gone. Readiness is still not copied, so a proxy whose far backend has addresses and no ready workload takes the page.
+
+**Test.** `TestAProxyThatDiesPagesThoughItsBackendRunsOnlyInAnotherRegion` in `test/e2e`.
