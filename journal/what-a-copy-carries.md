@@ -27,5 +27,6 @@ All that is stored for these is new in cluster version 9. Before both regions ha
 - The first version ended a forgotten range when any region stated part of it. Adjacent ranges are merged, so a region that came back with half of 10.2.0.0/15 ended the whole. Now only the missing parts are forgotten.
 - `regions add` with a restored region's new addresses took its ranges from a heartbeat, before the follower had seen the new cluster. The script kept the addresses, and the test did not. Now only a page changes an active peer's ranges.
 - With dated ranges, the new holder exported the old holder's copy as its own, and edges had names such as `region:north/region:west/ledger`. That gave rule 2.
+- Every notice of a conflict was copied at first. The fault test across regions then failed with `no-false-warning`, since those conflicts were in addresses that no other region knows. Now a region keeps the conflicts in its ranges apart, and only those are copied. Other notices name no address, and all are copied.
 
 **Cost.** Up to 8 KB of notices for each peer in control's state, and a hash of the region's notices for each page. A change of forgotten ranges lists the copy again.

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
@@ -20,10 +21,25 @@ func (n Notice) IsAboutLeases() bool {
 
 // OwnLeaseNotices returns those that are about the leases which peers copy from this cluster.
 func (v *View) OwnLeaseNotices() Notices {
-	return v.Notices.Without(func(n Notice) bool {
+	others := v.Notices.Without(func(n Notice) bool {
 		hasSkewedLeases := n.Code == ClockSkew && slices.ContainsFunc(v.LeaseSources, func(s api.Source) bool { return s.Name == n.Source })
-		return !n.IsAboutLeases() && !hasSkewedLeases || v.Regions.Copies(n.Source)
+		return !n.IsAboutLeases() && !hasSkewedLeases || v.Regions.Copies(n.Source) || n.Code == ConflictingLeases || n.Code == OverlappingLeases
 	})
+	return slices.Concat(others, v.Regions.Conflicts)
+}
+
+// exportedRanges returns those whose conflicts are kept for the peers.
+func (c *core) exportedRanges() []netip.Prefix {
+	if c.beforeTurns() {
+		return nil
+	}
+	ranges := slices.Clip(c.Regions.Ranges)
+	for _, r := range c.Regions.Dropped {
+		if r.Until > c.oldestFixed() {
+			ranges = append(ranges, r.Prefix)
+		}
+	}
+	return ranges
 }
 
 // LeaseNoticesIn returns those about a region's leases that touch [from, to), worded for an answer of another region.
@@ -63,6 +79,7 @@ func (p *Peer) addNotices(more Notices) {
 // expireRegions forgets what is kept of the regions' time before t.
 func (c *core) expireRegions(t hop.Time) {
 	r := &c.Regions
+	r.Conflicts = r.Conflicts.Since(t)
 	for i := range r.Peers {
 		if kept := r.Peers[i].Notices.Since(t); len(kept) < len(r.Peers[i].Notices) {
 			r.Peers = slices.Clone(r.Peers)

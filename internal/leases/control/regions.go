@@ -19,6 +19,8 @@ type Regions struct {
 	// Dropped has the ranges that orders have taken away, and OrderedAt is the clock at the last order. Both are kept from version 9 on.
 	Dropped   []FormerRange `cbor:",omitempty"`
 	OrderedAt hop.Time      `cbor:",omitempty"`
+	// Conflicts has, from version 9 on, the notices of those in the addresses that peers copy.
+	Conflicts Notices `cbor:",omitempty"`
 	// Peers are sorted by name.
 	Peers []Peer `cbor:",omitempty"`
 }

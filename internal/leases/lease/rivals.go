@@ -18,6 +18,15 @@ type Conflict struct {
 	Network  string
 	Prefix   netip.Prefix
 	From, To hop.Time
+	// Exported says whether other regions copy those addresses.
+	Exported bool
+}
+
+// ExportOnly says which addresses other regions copy. It is for the writer, and holds for the conflicts that are found from then on.
+func (t *Table) ExportOnly(ranges []netip.Prefix) { t.exported = ranges }
+
+func (t *Table) isExported(a address.Address) bool {
+	return slices.ContainsFunc(t.exported, func(p netip.Prefix) bool { return address.FromPrefix(address.Shared, p).Covers(a) })
 }
 
 // senders sums up who sent some acquires, so that most need no search for conflicts.
@@ -92,20 +101,25 @@ func (c *contents) setConflicts(a address.Address, spans []conflictSpan) {
 // before to can't be asked for again. For an address in doubt, both are its own fixed time
 // instead. It costs nothing while there are none.
 func (t *Table) Conflicts(from, to hop.Time) []Conflict {
-	type found struct {
+	type kind struct {
 		conflictSpan
+		exported bool
+	}
+	type found struct {
+		kind
 		addr address.Address
 	}
 	// Lasting conflicts all fill the whole span, so they are merged here and need no sorting.
-	lowest := map[conflictSpan]address.Address{}
+	lowest := map[kind]address.Address{}
 	judged := t.judged
 	t.judged = t.doubts
 	for a, spans := range t.conflicts {
 		from, to := judged.fixed(a, from), t.doubts.fixed(a, to)
 		for _, s := range spans {
 			s = conflictSpan{[2]sourceID{min(s.rivals[0], s.rivals[1]), max(s.rivals[0], s.rivals[1])}, max(s.from, from), min(s.until, to)}
-			if other, ok := lowest[s]; s.from < s.until && (!ok || a.Compare(other) < 0) {
-				lowest[s] = a
+			k := kind{s, t.isExported(a)}
+			if other, ok := lowest[k]; s.from < s.until && (!ok || a.Compare(other) < 0) {
+				lowest[k] = a
 			}
 		}
 		if spans[0].until <= to {
@@ -117,15 +131,15 @@ func (t *Table) Conflicts(from, to hop.Time) []Conflict {
 		all = append(all, found{s, a})
 	}
 	slices.SortFunc(all, func(a, b found) int {
-		return cmp.Or(slices.Compare(a.rivals[:], b.rivals[:]), cmp.Compare(a.from, b.from), a.addr.Compare(b.addr))
+		return cmp.Or(slices.Compare(a.rivals[:], b.rivals[:]), cmp.Compare(bit(a.exported), bit(b.exported)), cmp.Compare(a.from, b.from), a.addr.Compare(b.addr))
 	})
 	var merged []Conflict
 	for i, f := range all {
-		if i > 0 && all[i-1].rivals == f.rivals && f.from <= merged[len(merged)-1].To {
+		if i > 0 && all[i-1].rivals == f.rivals && all[i-1].exported == f.exported && f.from <= merged[len(merged)-1].To {
 			merged[len(merged)-1].To = max(merged[len(merged)-1].To, f.until)
 			continue
 		}
-		merged = append(merged, Conflict{t.rivalNames(f.rivals), t.networks.name(f.addr.Network), f.addr.Prefix(), f.from, f.until})
+		merged = append(merged, Conflict{t.rivalNames(f.rivals), t.networks.name(f.addr.Network), f.addr.Prefix(), f.from, f.until, f.exported})
 	}
 	return merged
 }
