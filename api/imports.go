@@ -24,6 +24,9 @@ const DefaultFeed = "default"
 // it forgets those whose windows are final, and refuses new ones if that is not enough.
 const MaxImports = 50_000
 
+// MaxSketchBytes bounds the Sketch of an [ImportOrigin].
+const MaxSketchBytes = 64 << 10
+
 // ImportState says how far an import has got.
 type ImportState string
 
@@ -91,6 +94,10 @@ type ImportOrigin struct {
 	// Middle has hashes of some pairs between those, evenly spaced, that differ in source port.
 	// For held flows it has those of single ones, up to the last. Release 0.6.0 gave them none.
 	Middle string `json:"middle,omitempty"`
+	// Sketch has a short hash of each held flow. It needs cluster version 9, as Dated does.
+	Sketch string `json:"sketch,omitempty"`
+	// Dated is a hash of the flows as they are sent, if they are Redated.
+	Dated string `json:"dated,omitempty"`
 	// Fractions says that some time in the file is no whole second.
 	Fractions bool `json:"fractions,omitempty"`
 	// Redated says that a call which several observers report counts at its earliest row in the import, and not at its first.
@@ -126,13 +133,16 @@ type ImportRequest struct {
 	// PlannedAfter, if set, names the feed's last import of flows that the sender knows of, or is empty for none.
 	// An import that overlaps a later one is then refused with [CodeConflict], even if it is Distinct.
 	PlannedAfter *string `json:"planned_after,omitempty"`
+	// HeldAfter, if set, names the feed's last held flows that the sender knows of, or is empty for none. Beginning is then
+	// refused with [CodeConflict] if others are the last by now, or if a later import overlaps Held. It needs cluster version 9.
+	HeldAfter *string `json:"held_after,omitempty"`
 	// Finish says that all their records are in.
 	Finish bool `json:"finish,omitempty"`
 	// Gaps go with Finish.
 	Gaps []ImportGap `json:"gaps,omitempty"`
 	// More goes with Finish, and keeps the hold at HoldAt until the feed's next command finishes.
 	More bool `json:"more,omitempty"`
-	// Held goes with More, and stands for the flows that were not sent. The hold lasts until each is settled.
+	// Held goes with HeldAfter, or else with More, and stands for the flows that were not sent. The hold lasts until each is settled.
 	Held []Import `json:"held,omitempty"`
 	// Settles goes with Finish, and names the feed's held flows that this command has sent, or holds anew.
 	Settles []string `json:"settles,omitempty"`
@@ -151,8 +161,8 @@ type ImportGap struct {
 // Check returns why no cluster would take the request, or nil.
 func (r *ImportRequest) Check() *Error {
 	err := cmp.Or(CheckName("source", r.Source), CheckName("feed", r.Feed))
-	if !inOrder(r.HoldAt) || (r.More || len(r.Gaps)+len(r.Settles) > 0) && !r.Finish || len(r.Held) > 0 && !r.More {
-		return Errorf(CodeInvalid, "an import needs a hold_at between 1970 and 2200; more, gaps and settles need finish, and held needs more")
+	if !inOrder(r.HoldAt) || (r.More || len(r.Gaps)+len(r.Settles) > 0) && !r.Finish || len(r.Held) > 0 && !r.More && (r.Finish || r.HeldAfter == nil) {
+		return Errorf(CodeInvalid, "an import needs a hold_at between 1970 and 2200; more, gaps and settles need finish, and held needs more or held_after")
 	}
 	if len(r.Imports)+len(r.Held)+len(r.Settles)+len(r.Gaps) > MaxImports {
 		return Errorf(CodeTooLarge, "a request may have up to %d imports and gaps", MaxImports)
@@ -161,12 +171,14 @@ func (r *ImportRequest) Check() *Error {
 	for n, i := range slices.Concat(r.Imports, r.Held) {
 		err = cmp.Or(err, CheckName("name", i.Name), CheckName("digest", i.Digest),
 			checkOptionalLabel("network", i.Network), checkOptionalLabel("file", i.File))
-		for _, text := range []string{i.Origin.Sum, i.Origin.Inode, i.Origin.Observers, i.Origin.Handshakes, i.Origin.Head, i.Origin.Tail, i.Origin.Middle, i.Origin.StraySum} {
+		for _, text := range []string{i.Origin.Sum, i.Origin.Inode, i.Origin.Observers, i.Origin.Handshakes, i.Origin.Head, i.Origin.Tail, i.Origin.Middle, i.Origin.StraySum, i.Origin.Dated} {
 			err = cmp.Or(err, checkOptionalLabel("origin", text))
 		}
 		switch {
 		case names[i.Name] || i.Feed != r.Feed:
 			return Errorf(CodeInvalid, "imports[%d] needs a name of its own, and the request's feed", n)
+		case len(i.Origin.Sketch) > MaxSketchBytes || i.Origin.Sketch != "" && n < len(r.Imports):
+			return Errorf(CodeInvalid, "imports[%d]: only held flows have a sketch, of up to %d bytes", n, MaxSketchBytes)
 		case i.Uncounted < 0 || i.Uncounted > i.Flows:
 			return Errorf(CodeInvalid, "imports[%d]: uncounted must be between 0 and flows", n)
 		case i.Flows > 0 && (!inOrder(i.From, i.First, i.Last, i.To) || !r.Finish && !inOrder(r.HoldAt, i.First)):
@@ -183,6 +195,11 @@ func (r *ImportRequest) Check() *Error {
 		return Errorf(CodeInvalid, "%v", err)
 	}
 	return nil
+}
+
+// NeedsVersion9 reports whether the request has anything that a node of release 0.6.0 would pass over.
+func (r *ImportRequest) NeedsVersion9() bool {
+	return r.HeldAfter != nil || slices.ContainsFunc(slices.Concat(r.Imports, r.Held), func(i Import) bool { return i.Origin.Sketch+i.Origin.Dated != "" })
 }
 
 // inOrder reports whether times are sorted, and lie between 1970 and 2200.

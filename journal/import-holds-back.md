@@ -32,6 +32,21 @@ no other command, and no older program, can make those windows final. Giving it 
 The first version held back only handshakes. A datagram whose ICMP error came after the cut, and a connection that was reset after it,
 stayed good. Now every call with no answer in the last window is held, and errors are tied to calls after captures are joined.
 
+## A command is decided as it begins
+
+Held flows were recorded by the request that finishes. So a killed command left its last minute unknown ([sniffs-3](bugs/sniffs-3.md)), and a slow one recorded what a later one had sent ([sniffs-5](bugs/sniffs-5.md)).
+From cluster version 9 on, the request that begins has them, and names the last held record that its plan saw. It is refused if that has changed, or if an import that it has not seen overlaps them, and the command plans again.
+From then on each of its flows is in an open import or a held record, whenever it finishes.
+
+| Option | Result |
+|---|---|
+| Check the finish as a beginning is checked | Not built. A refused finish has already sent its flows, and a killed command still leaves no record |
+| Settle earlier records at the beginning too | Not built. The next export needs them to cut a killed command's import again |
+| Plan a refused export again, by covered times alone | Built, and deleted. It got one history of 3,600 past a refusal, to a wrong date. That was [series-1](bugs/series-1.md), whose fix ended both |
+
+`series_test.go` runs a job that exports one firewall's log, one with late rows, or one of three observers, sorted by time or as written. Runs begin too late, are killed at three steps, and are overtaken
+before they begin or finish, by a run that may be killed too. A refusal is answered with a longer export. All 8,400 histories of `-seeds 700` end exact, with no hold.
+
 ## ICMP errors
 
 "Fail a call only if exactly one fits" was built first. Then one healthy datagram to the same host made every later error ambiguous, so a whole
@@ -97,7 +112,7 @@ A flow that was sent can't be taken back, so `--more` also holds back the end of
 | File | Held back |
 |---|---|
 | A log whose rows name their observer and have source ports | Its rows from the first that lies within a minute of the command's latest such row. Another observer may still date those calls earlier, or deny them |
-| A Hubble capture | Its flows from the first call that may still get an answer: an open handshake, or a connection with no reply in the last window |
+| A Hubble capture | Its last window, and the one before if it ends within a second of that. An open handshake holds back all from its start |
 
 `leasemap imports` lists those flows as `held`, and their windows stay open until a command has that file again, grown, renamed or as it was. With `--skip-covered`, a later export of the log may stand in for it. That must have the held rows in their order, or, if all are later than the rows that were sent, at least as many rows at those times and [those that the record names](bugs/sniffs-2.md). A command that has new flows of the feed and lacks the held ones is refused, so give logs that are imported apart a feed each. Otherwise save a pipe's output in a file. If the file is gone, `leasemap imports abandon SOURCE` gives the flows up, and their windows get `flows_lost`.
 

@@ -59,6 +59,7 @@ A flow's `src` must be the end that opened the connection. NetFlow and the cloud
 | Its observer | `exporter`, `sampler_address`, `interface_id`, `reporter` | Rows of one connection that different observers in a file give within a minute are one flow, at the earliest of their times, which failed if any did. The others are witnesses. Import a log that still grows with [`--more`](../docs/importing.md#importing-a-series-of-files), since a row that comes after its call was sent is only a witness. This needs source ports, and a file of at most 16 million such rows, which are held in memory. Two files of one command are refused if different observers report one of their first 4 million connections in both; join them into one. If several observers report the same addresses and callee's port within a minute or two, and a row of one has no source port, an import needs `--distinct` |
 | The caller's address before a NAT, or the callee's after one | `pkt_srcaddr`, `pkt_dstaddr`, `nat_dst_ip`, `postNATDestinationIPv4Address`, or any name with such words | The file is refused if it differs from the row's own. Put it in that one's place |
 | Its protocol | `proto`, `protocol` | Rows of ICMP are skipped, with a note |
+| Zeek's `history` of a TCP row with no `S` and no `h` | | Its `conn_state` is no failure, and it is undirected as below. A lone FIN or reset is only a witness |
 | Zeek's `conn_state` of `OTH`, which says that no opener was seen | | The row is undirected, unless its source port is in a [higher range](../docs/importing.md#hubble) than the other |
 | A rate of sampling | `sampling_rate` | Unless it is 0 or 1, the file's windows get `probe_blind` |
 

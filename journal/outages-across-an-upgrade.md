@@ -21,7 +21,7 @@ New excuses are CBOR tags on "no excuse". The old program passes over a tag, and
 ## The rest waits for cluster version 9
 
 - **Rows by IP** would stop an old shard. They begin a minute after finalizing, past every record that was counted without them, so that no late lease takes back a row that was never added. One page for a lost zone needs them.
-- **Batches of requests** have version 4 only if they need it. Until the client has heard of version 9, the log reader and the importer leave out what needs it. So an import that is cut off before finalizing, and run again after, can get `conflict`.
+- **Batches of requests** have version 4 only if they need it. Until the client has heard of version 9, the log reader and the importer leave out what needs it. An import that is cut off before finalizing, and run again after, [takes the `conflict` of a saved batch for a duplicate](bugs/wardens-14.md).
 - **Questions and parts** have the cluster version, or between regions the least of those in reach. At 8 the stops are read for one middlebox at a time, as 0.6.0 did.
 
 ## Tests

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/cluster/store"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
@@ -24,6 +25,8 @@ func (n *Node) SubmitImport(r api.ImportRequest, done func(*api.Error)) {
 		done(api.Errorf(api.CodeFutureTime, "an import has a flow that is over %v ahead of the cluster's clock, %s", view.Settings.FutureLimit, show(clock)))
 	case r.ClusterID != "" && r.ClusterID != clusterID(members):
 		done(api.Errorf(api.CodeConflict, "the import was planned for another cluster"))
+	case r.NeedsVersion9() && view.Rules < compat.Second: // It may have yet to hear of the new version.
+		done(api.Errorf(api.CodeOverloaded, "held_after, sketch and dated need cluster version %d; finalize the upgrade, or leave them out", compat.Second))
 	case len(entry) > store.MaxEntryBytes:
 		done(api.Errorf(api.CodeTooLarge, "these imports take over %d bytes; give one command fewer files", store.MaxEntryBytes))
 	case n.starvesImport(&r):

@@ -12,7 +12,9 @@ The hashes go in the origin's `middle`, which held records left empty, so no for
 
 **Cost.** 128 bytes in a held record. An export that writes the held rows otherwise, as with rounded times, is now refused.
 
-**Left to the user's word.** An export with both ends, a hole of under a twelfth of the held rows, and as many late rows. `--skip-covered` says that it has no hole.
-A sum of the held rows can't show that they are among others, and a hash of each does not fit an origin. Wanting exactly the held rows would refuse every export of a log with late rows.
+**Its remainder** was an export with both ends, a hole of under a twelfth of the held rows, and as many late rows. A sum of the held rows can't show that they are among others, and wanting exactly those would refuse every log with late rows.
+From cluster version 9 on, a held record has a sketch: the first bits of every row's hash, in at most 64 KiB. Each must have a row of its own in the export.
+Up to 16,000 held rows that is 32 bits, and more rows get fewer. A missing row then passes only if a late one has the same bits, and a hole only if each of its rows does.
+Keeping whole hashes of a sample was not built: with 60,000 held rows it misses three of four single rows.
 
-**Test.** `TestLateRowsDoNotMakeUpForHeldOnesThatAnExportLacks` and `TestAnExportThatBeginsLateLosesNoHeldCall` in `internal/tools/importer`.
+**Test.** `TestAnExportWithAHoleOfOneRowDoesNotSettleTheHeldOnes`, `TestASketchFitsAndShowsAHoleAtAnySize`, `TestLateRowsDoNotMakeUpForHeldOnesThatAnExportLacks` and `TestAnExportThatBeginsLateLosesNoHeldCall` in `internal/tools/importer`.

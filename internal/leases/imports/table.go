@@ -24,8 +24,10 @@ const endedHoldsKept = 256
 //  1. Each instant of a feed belongs to at most one import, unless a request has named the imports that
 //     share it together, or has called the later one distinct in sight of the earlier, or its window was final before that one began.
 //  2. Every open import has a hold, at or before its first record. Every hold has an
-//     open import, or else awaits the next command of its feed.
+//     open import or held flows, or else awaits the next command of its feed.
 //  3. Held flows have the hold of their source, until a command settles them or the source is retired.
+//  4. A command that says HeldAfter has seen all that its feed has of its time as it begins, and from then on
+//     all its flows are in an import or held. So it does not matter when it finishes, or whether.
 //
 // Views and snapshots share the slices, so they are replaced and never changed.
 type Table struct {
@@ -90,6 +92,8 @@ type Request struct {
 	Finish  bool
 	// PlannedAfter is nil in the entries of 0.5.0.
 	PlannedAfter *string `cbor:",omitempty"`
+	// HeldAfter is nil in the entries of cluster version 8, where only one that finishes has Held.
+	HeldAfter *string `cbor:",omitempty"`
 	// Entries up to 0.5.1 have neither Held nor Settles.
 	Held    []Record `cbor:",omitempty"`
 	Settles []string `cbor:",omitempty"`
@@ -98,7 +102,7 @@ type Request struct {
 // NewRequest converts a request that has been checked.
 func NewRequest(r *api.ImportRequest) Request {
 	return Request{
-		Hold: Hold{Source: r.Source, Feed: r.Feed, At: hop.At(r.HoldAt), More: r.More}, Finish: r.Finish, PlannedAfter: r.PlannedAfter,
+		Hold: Hold{Source: r.Source, Feed: r.Feed, At: hop.At(r.HoldAt), More: r.More}, Finish: r.Finish, PlannedAfter: r.PlannedAfter, HeldAfter: r.HeldAfter,
 		Imports: newRecords(r.Imports, api.ImportOpen, r.Source), Held: newRecords(r.Held, api.ImportHeld, r.Source), Settles: r.Settles,
 	}
 }
@@ -176,6 +180,9 @@ func (t *Table) begin(r Request, named map[string]*Record, final hop.Time) *api.
 		}
 		all = append(all, i)
 	}
+	if refusal := t.checkHeld(r, unseen, final); refusal != nil {
+		return refusal
+	}
 	excess := len(all) - api.MaxImports
 	all = slices.DeleteFunc(all, func(i Record) bool {
 		forget := excess > 0 && i.State != api.ImportOpen && i.Last < final // A repeat of it can only be late.
@@ -187,7 +194,25 @@ func (t *Table) begin(r Request, named map[string]*Record, final hop.Time) *api.
 	if excess > 0 || len(t.Holds) >= maxHolds {
 		return api.Errorf(api.CodeTooLarge, "a cluster takes %d imports whose windows are not final, and %d unfinished commands", api.MaxImports, maxHolds)
 	}
+	t.Held = slices.Concat(t.Held, r.Held)
 	t.replace(all, append(slices.Clone(t.Holds), hold))
+	return nil
+}
+
+// checkHeld refuses a beginning that may send what another command has held back since its plan, or hold back what one sends.
+func (t *Table) checkHeld(r Request, unseen coverage, final hop.Time) *api.Error {
+	if r.HeldAfter == nil {
+		return nil
+	}
+	last := ""
+	for _, i := range t.Held {
+		if i.Feed == r.Hold.Feed {
+			last = i.Name
+		}
+	}
+	if last != *r.HeldAfter || slices.ContainsFunc(r.Held, func(i Record) bool { return unseen.overlap(&i, final) != nil }) {
+		return api.Errorf(api.CodeConflict, "another command has changed what the feed %q holds back", r.Hold.Feed)
+	}
 	return nil
 }
 
@@ -202,19 +227,29 @@ func (t *Table) finish(r Request, named map[string]*Record) {
 	}
 	hold, holds := r.Hold, slices.Clone(t.Holds)
 	if !slices.Contains(t.Ended, hold.Source) {
+		before := t.Held
 		t.Held = append(slices.DeleteFunc(slices.Clone(t.Held), func(i Record) bool { return i.Feed == hold.Feed && slices.Contains(r.Settles, i.Name) }), r.Held...)
 		holds = slices.DeleteFunc(holds, func(h Hold) bool {
-			over := h.More && h.Feed == hold.Feed && !slices.ContainsFunc(t.Held, func(i Record) bool { return i.Source == h.Source })
-			if over && !hasFlows(named) { // The feed's last flow is still the same.
+			settled := h.Feed == hold.Feed && !hasAny(t.Held, h.Source, api.ImportHeld)
+			switch heldAsItBegan := !h.More && hasAny(before, h.Source, api.ImportHeld); {
+			case heldAsItBegan && h.Source == hold.Source:
+				return hold.More
+			case heldAsItBegan && settled && !hasAny(all, h.Source, api.ImportOpen): // It has been overtaken, so its own finish must place no hold.
+				t.end(h.Source)
+			case h.More && settled && !hasFlows(named): // The feed's last flow is still the same.
 				hold.At = min(hold.At, h.At)
 			}
-			return over
+			return h.More && settled
 		})
 		if t.end(hold.Source); hold.More {
 			holds = append(holds, hold)
 		}
 	}
 	t.replace(all, holds)
+}
+
+func hasAny(records []Record, source string, state api.ImportState) bool {
+	return slices.ContainsFunc(records, func(i Record) bool { return i.Source == source && i.State == state })
 }
 
 func hasFlows(named map[string]*Record) bool {
@@ -258,6 +293,9 @@ func (t *Table) replace(all []Record, holds []Hold) {
 		if i.State == api.ImportOpen {
 			holding[i.Source] = true
 		}
+	}
+	for _, i := range t.Held {
+		holding[i.Source] = true
 	}
 	t.All = slices.DeleteFunc(all, func(i Record) bool { return i.Flows == 0 && i.State != api.ImportOpen })
 	t.Holds = slices.DeleteFunc(holds, func(h Hold) bool { return !h.More && !holding[h.Source] })

@@ -144,3 +144,20 @@ func TestAtTheLimitOnlyImportsOfFinalWindowsAreForgotten(t *testing.T) {
 		t.Errorf("got %v, and %d imports from %+v on", refusal, len(table.All), table.All[0])
 	}
 }
+
+func TestFlowsThatAreHeldAsACommandBeginsAreGivenUpWithIt(t *testing.T) {
+	var table Table
+	r, held := beginning("a", flows("sent", "f", 1, 2)), flows("held", "f", 3, 4)
+	held.State, held.Source = api.ImportHeld, "a"
+	r.Held, r.HeldAfter = []Record{held}, new("")
+	if refusal := table.Apply(r, 0, 0); refusal != nil {
+		t.Fatal(refusal)
+	}
+	blind := beginning("b", flows("later", "f", 3, 9))
+	if blind.HeldAfter = new(""); table.Apply(blind, 0, 0) == nil {
+		t.Error("a command began that had not seen them")
+	}
+	if abandoned, _ := table.Abandon("a"); len(abandoned) != 2 || len(table.Held)+len(table.Holds) > 0 {
+		t.Errorf("%+v were given up, and the table is %+v", abandoned, table)
+	}
+}

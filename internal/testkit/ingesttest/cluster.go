@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/leases/imports"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -85,6 +86,7 @@ type Cluster struct {
 	mu       sync.Mutex
 	leader   int
 	replaced int
+	version  int
 	faults   func(Attempt) Fault
 	batches  map[batchName][]wire.Flow
 	state    State
@@ -125,6 +127,13 @@ func (c *Cluster) Inject(faults func(Attempt) Fault) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.faults = faults
+}
+
+// Finalize has the cluster say that it has the newest version. Until then it names none.
+func (c *Cluster) Finalize() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.version = int(compat.Newest)
 }
 
 // Lead makes a node the leader.
@@ -212,7 +221,9 @@ func (c *Cluster) save(a Attempt) (api.Verdict, *api.Error) {
 	if a.EventsOnly {
 		return verdict, nil
 	}
-	c.state.Sources[a.Source] = Source{max(source.Progress, a.CompleteBefore), a.Last || source.Ended && verdict == api.Duplicate, source.Lost + a.Lost}
+	// A flow log takes an import's statement that goes no further than its end for a delayed one.
+	delayed := a.Run == api.ImportRun && len(a.Flows)+len(a.Events) == 0 && a.CompleteBefore <= source.Progress
+	c.state.Sources[a.Source] = Source{max(source.Progress, a.CompleteBefore), a.Last || source.Ended && (verdict == api.Duplicate || delayed), source.Lost + a.Lost}
 	return verdict, nil
 }
 

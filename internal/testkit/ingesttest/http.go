@@ -15,7 +15,7 @@ func (c *Cluster) handler(node int) http.Handler {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.state.Routings++
-		_ = json.NewEncoder(w).Encode(api.Routing{Slots: make([]uint16, wire.Slots), Leaders: []string{c.Nodes[c.leader]}, Nodes: c.Nodes, ClusterID: c.idLocked()})
+		_ = json.NewEncoder(w).Encode(api.Routing{Slots: make([]uint16, wire.Slots), Leaders: []string{c.Nodes[c.leader]}, Nodes: c.Nodes, ClusterID: c.idLocked(), ClusterVersion: c.version})
 	})
 	mux.HandleFunc("GET "+api.ImportsPath, func(w http.ResponseWriter, _ *http.Request) {
 		_ = json.NewEncoder(w).Encode(c.Imports())

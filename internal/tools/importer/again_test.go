@@ -19,7 +19,7 @@ func uncompared(a ingesttest.Attempt) (f ingesttest.Fault) {
 }
 
 func TestAnImportIsFinishedThoughItsFinalBatchesCannotBeCompared(t *testing.T) {
-	cluster, text := ingesttest.Start(t), file(log(0, 100, withPort))
+	cluster, text := startCluster(t), file(log(0, 100, withPort))
 	interruptAt(t, cluster, Options{}, filepath.Join(t.TempDir(), "log"), text)
 	cluster.Inject(uncompared)
 	if _, err := importTexts(t, cluster, text); api.CodeOf(err) != api.CodeConflict {
@@ -34,7 +34,7 @@ func TestAnImportIsFinishedThoughItsFinalBatchesCannotBeCompared(t *testing.T) {
 }
 
 func TestAFileWithLateRowsIsNotSentAgainAfterARestore(t *testing.T) {
-	cluster, text := ingesttest.Start(t), file(log(0, 100, withPort))
+	cluster, text := startCluster(t), file(log(0, 100, withPort))
 	cluster.Inject(func(a ingesttest.Attempt) ingesttest.Fault { return ingesttest.Fault{Late: carriesData(a)} })
 	mustImport(t, cluster, text)
 	cluster.Restore(time.Unix(start+20, 0))
@@ -44,7 +44,7 @@ func TestAFileWithLateRowsIsNotSentAgainAfterARestore(t *testing.T) {
 }
 
 func TestALogThatWasImportedRepeatedlyIsKnownWhileItsImportsExpire(t *testing.T) {
-	scratch, cluster, path, opts := ingesttest.Start(t), ingesttest.Start(t), filepath.Join(t.TempDir(), "log"), Options{Distinct: true}
+	scratch, cluster, path, opts := startCluster(t), startCluster(t), filepath.Join(t.TempDir(), "log"), Options{Distinct: true}
 	mixed := func(rows int) string { // Its rows with no port come first, so no digest finds it once it has grown.
 		text := firewallHeader
 		for n := range rows {
@@ -77,7 +77,7 @@ func TestALogThatWasImportedRepeatedlyIsKnownWhileItsImportsExpire(t *testing.T)
 }
 
 func TestLateRowsAreReportedAgainThoughTheirBatchesCannotBeCompared(t *testing.T) {
-	cluster, text := ingesttest.Start(t), file(log(0, 100, withPort))
+	cluster, text := startCluster(t), file(log(0, 100, withPort))
 	cluster.Inject(func(a ingesttest.Attempt) ingesttest.Fault { return ingesttest.Fault{Late: carriesData(a)} })
 	mustImport(t, cluster, text)
 	cluster.FinalBefore = time.Unix(start+20, 0)

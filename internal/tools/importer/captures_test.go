@@ -9,13 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 	"github.com/leasemap/leasemap/internal/tools/records"
 	"github.com/leasemap/leasemap/wire"
 )
 
 func TestAnExcerptOfACaptureIsRefused(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, pooled(0, 60, 200))
 	for _, seconds := range [][2]int{{13, 30}, {23, 25}, {55, 58}} {
 		wantRefused(t, cluster, pooled(seconds[0], seconds[1], 200))
@@ -44,7 +43,7 @@ func TestWitnessesCoverTheCallsThatAreNotCounted(t *testing.T) {
 
 func TestCapturesThatShareNoConnectionCountOnceInAnyCompany(t *testing.T) {
 	a, b, c := capture(0, 500, 0), capture(500, 503, 0), capture(503, 900, 0)
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	for _, texts := range [][]string{{a}, {a, b, c}, {b}, {c, b}} {
 		if _, err := importTexts(t, cluster, texts...); err != nil {
 			t.Fatal(err)
@@ -55,7 +54,7 @@ func TestCapturesThatShareNoConnectionCountOnceInAnyCompany(t *testing.T) {
 
 func TestACaptureThatWasJoinedIsRefusedInOtherCompany(t *testing.T) {
 	a, b, c := capture(0, 500, 0)+capture(510, 900, 0), capture(498, 503, time.Microsecond), capture(502, 505, time.Millisecond)
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	for range 2 {
 		if _, err := importTexts(t, cluster, a, b); err != nil {
 			t.Fatal(err)
@@ -75,7 +74,7 @@ func TestACaptureIsRefusedIfAnotherNodesEndsWithItsConnection(t *testing.T) {
 	begins := capture(100, 101, 2*time.Microsecond) + to("10.0.0.3", capture(101, 200, 0))
 	other := to("10.0.0.4", capture(300, 600, -300*time.Millisecond)) + capture(100, 101, time.Microsecond)
 	for _, first := range []string{ends, begins} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		mustImport(t, cluster, first)
 		wantRefused(t, cluster, other)
 	}
@@ -86,12 +85,12 @@ func TestARotatedCaptureThatGoesOnWithAConnectionIsRefusedAlone(t *testing.T) {
 	a, b, _ := rotation()
 	a, b, next := capture(1000, 1010, -10*time.Second)+a, b+capture(2000, 2010, 10*time.Second), capture(300, 600, 0)+capture(2000, 2010, 10*time.Second)
 	for _, order := range [][]string{{a, b}, {b, a}} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		mustImport(t, cluster, order[0])
 		wantRefused(t, cluster, order[1])
 	}
 	for _, order := range [][]string{{a, next}, {next, a}} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		mustImport(t, cluster, order[0])
 		mustImport(t, cluster, order...)
 		wantAllEnded(t, cluster, 620)
@@ -101,7 +100,7 @@ func TestARotatedCaptureThatGoesOnWithAConnectionIsRefusedAlone(t *testing.T) {
 func TestRotatedCapturesThatShareAConnectionCountOnce(t *testing.T) {
 	a, b, c := rotation()
 	for _, commands := range [][][]string{{{a}, {a, b}, {a, b, c}}, {{b, a}, {c, a, b}}, {{a, b, c}}} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		for _, texts := range commands {
 			mustImport(t, cluster, texts...)
 		}
@@ -116,14 +115,14 @@ func TestRotatedCapturesThatShareAConnectionCountOnce(t *testing.T) {
 func TestARotatedCaptureIsRefusedIfAnImportedOneWouldChange(t *testing.T) {
 	a, b, _ := rotation()
 	for _, tc := range [][]string{{b, a}, {a, strings.Replace(b, "ACK", "RST", 1)}} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		mustImport(t, cluster, tc[0])
 		wantRefused(t, cluster, tc...)
 	}
 }
 
 func TestARotatedCaptureNeedsOnlyTheOneBeforeIt(t *testing.T) {
-	cluster, all := ingesttest.Start(t), []string{capture(0, 300, 0)}
+	cluster, all := startCluster(t), []string{capture(0, 300, 0)}
 	mustImport(t, cluster, all[0])
 	// Each begins in the window in which the last one ends, and goes on with its last connection.
 	for n := 1; n < 4; n++ {
@@ -146,7 +145,7 @@ func TestARotatedCaptureNeedsOnlyTheOneBeforeIt(t *testing.T) {
 func TestACaptureIsNotEnoughIfAnEarlierOneSharesTheNextOnesWindow(t *testing.T) {
 	a, b, _ := rotation()
 	c := strings.Replace(capture(5, 6, 595*time.Millisecond), "SYN", "ACK", 1) + capture(601, 900, 0)
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, a, b)
 	wantRefused(t, cluster, b, c)
 	mustImport(t, cluster, a, b, c)
@@ -154,7 +153,7 @@ func TestACaptureIsNotEnoughIfAnEarlierOneSharesTheNextOnesWindow(t *testing.T) 
 }
 
 func TestTheRotatedCapturesOfTwoNodesCountOnce(t *testing.T) {
-	cluster, first := ingesttest.Start(t), []string{pooled(0, 25, 20), pooled(0, 25, 30)}
+	cluster, first := startCluster(t), []string{pooled(0, 25, 20), pooled(0, 25, 30)}
 	mustImport(t, cluster, first...)
 	mustImport(t, cluster, append(first, pooled(25, 55, 20), pooled(25, 55, 30))...)
 	wantAllEnded(t, cluster, 6*30)
@@ -162,14 +161,14 @@ func TestTheRotatedCapturesOfTwoNodesCountOnce(t *testing.T) {
 
 func TestOfTwoCapturesThatShareOnlyAWindowAndComeTogetherOneCounts(t *testing.T) {
 	a, b, _ := rotation()
-	errs := importTogether(t, ingesttest.Start(t), a, b)
+	errs := importTogether(t, startCluster(t), a, b)
 	if (errs[0] == nil) == (errs[1] == nil) || !errors.Is(errors.Join(errs...), errMayRepeat) {
 		t.Errorf("got %v", errs)
 	}
 }
 
 func TestACaptureIsRefusedAfterItsExcerptThoughTheirFlowsHaveOtherTimes(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, pooled(23, 25, 20))
 	wantRefused(t, cluster, pooled(0, 60, 20))
 	mustImportWith(t, cluster, Options{SkipCovered: true}, pooled(0, 60, 20))
@@ -177,7 +176,7 @@ func TestACaptureIsRefusedAfterItsExcerptThoughTheirFlowsHaveOtherTimes(t *testi
 }
 
 func TestRotatedCapturesCountOnceThoughEventsAreOutOfOrderAtTheirCuts(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	var all []string
 	for n := range 3 {
 		from, to := time.Duration(n)*25*time.Second, time.Duration(n+1)*25*time.Second
@@ -189,7 +188,7 @@ func TestRotatedCapturesCountOnceThoughEventsAreOutOfOrderAtTheirCuts(t *testing
 
 func TestACaptureThatNeedsAnImportedOneIsNotDropped(t *testing.T) {
 	high := func(text string) string { return strings.ReplaceAll(text, ":80,", ":50051,") }
-	cluster, a, b := ingesttest.Start(t), high(pooled(0, 25, 1)), high(pooled(25, 60, 1))
+	cluster, a, b := startCluster(t), high(pooled(0, 25, 1)), high(pooled(25, 60, 1))
 	mustImport(t, cluster, a)
 	mustImport(t, cluster, a, b)
 	wantAllEnded(t, cluster, 6)
@@ -197,7 +196,7 @@ func TestACaptureThatNeedsAnImportedOneIsNotDropped(t *testing.T) {
 
 func TestSkippingTheRestOfAWindowIsRefused(t *testing.T) {
 	a, b, c := rotation()
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, a, b)
 	if got, err := importWith(t, cluster, Options{Patience: time.Minute, SkipCovered: true}, c); !errors.Is(err, errMayRepeat) {
 		t.Errorf("got %+v and %v", got, err)

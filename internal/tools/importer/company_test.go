@@ -13,12 +13,11 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 )
 
 func TestACallCountsAtItsEarliestRowInEveryOrder(t *testing.T) {
 	for seed := range uint64(8) {
-		r, cluster, want := rand.New(rand.NewPCG(seed, 0)), ingesttest.Start(t), map[loggedCall]int{}
+		r, cluster, want := rand.New(rand.NewPCG(seed, 0)), startCluster(t), map[loggedCall]int{}
 		path, text, denied := filepath.Join(t.TempDir(), "log"), firewallHeader, map[uint16]bool{}
 		for part := range 3 {
 			var rows []string
@@ -48,7 +47,7 @@ func TestACallCountsAtItsEarliestRowInEveryOrder(t *testing.T) {
 }
 
 func TestAnEarlierRowOfAnImportedCallIsAWitness(t *testing.T) {
-	cluster, later := ingesttest.Start(t), firewallHeader+firewallRow(7, "b", 40000, "tcp,allow")
+	cluster, later := startCluster(t), firewallHeader+firewallRow(7, "b", 40000, "tcp,allow")
 	mustImport(t, cluster, later)
 	for range 2 {
 		mustImport(t, cluster, later+firewallRow(5, "a", 40000, "tcp,allow"))
@@ -60,7 +59,7 @@ func TestAnEarlierRowOfAnImportedCallIsAWitness(t *testing.T) {
 
 // Some of its batches may be in, and a call may have rows in two.
 func TestAnImportOfAnEarlierReleaseIsFinishedAsItWasDated(t *testing.T) {
-	scratch, cluster, text := ingesttest.Start(t), ingesttest.Start(t), firewallHeader+firewallRow(7, "b", 40000, "tcp,allow")+firewallRow(5, "a", 40000, "tcp,allow")
+	scratch, cluster, text := startCluster(t), startCluster(t), firewallHeader+firewallRow(7, "b", 40000, "tcp,allow")+firewallRow(5, "a", 40000, "tcp,allow")
 	mustImport(t, scratch, text)
 	c, err := client.New(client.Config{Nodes: cluster.Nodes})
 	if err != nil {
@@ -88,7 +87,7 @@ func TestCopiesOfOneLogAreRefusedThoughCalledDistinct(t *testing.T) {
 		"an excerpt":            {log(45, 65, withPort), log(0, 100, withPort)},
 		"overlapping":           {log(0, 100, withPort), log(85, 185, withPort)},
 	} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		for first := range copies {
 			if _, err := importWith(t, cluster, opts, file(copies[first]), file(copies[1-first])); !errors.Is(err, errMayRepeat) {
 				t.Errorf("%s: got %v", name, err)
@@ -101,7 +100,7 @@ func TestLogsThatAreAlikeWithinTheSecondOfTheirCutAreDistinct(t *testing.T) {
 	twoPorts := func(i int) string { return withPort(i % 2) }
 	for _, row := range []func(int) string{noPort, onePort, twoPorts} {
 		for _, first := range []int{0, 100} {
-			cluster := ingesttest.Start(t)
+			cluster := startCluster(t)
 			mustImportWith(t, cluster, Options{Distinct: true}, file(log(first, 104, row)), file(log(104, 200, row)))
 			wantAllEnded(t, cluster, 200-first)
 		}
@@ -121,7 +120,7 @@ func handovers(count int) (captures []string) {
 }
 
 func TestACaptureWithStraysIsKnownInAnyCompany(t *testing.T) {
-	captures, sliding, apart := handovers(4), ingesttest.Start(t), ingesttest.Start(t)
+	captures, sliding, apart := handovers(4), startCluster(t), startCluster(t)
 	for n := range captures {
 		mustImport(t, sliding, captures[max(0, n-1):n+1]...)
 		mustImport(t, apart, captures[n])
@@ -132,13 +131,13 @@ func TestACaptureWithStraysIsKnownInAnyCompany(t *testing.T) {
 }
 
 func TestACaptureWithStraysIsFinishedAsItWasBegun(t *testing.T) {
-	captures, cluster := handovers(2), ingesttest.Start(t)
+	captures, cluster := handovers(2), startCluster(t)
 	mustImport(t, cluster, captures[0])
 	interruptAt(t, cluster, Options{}, filepath.Join(t.TempDir(), "capture"), captures[1])
 	mustImport(t, cluster, captures...)
 	wantAllEnded(t, cluster, 3)
 
-	cluster = ingesttest.Start(t)
+	cluster = startCluster(t)
 	interrupt(t, cluster, captures...)
 	if _, err := importTexts(t, cluster, captures[1]); err == nil || !strings.Contains(err.Error(), "captures that it had then") {
 		t.Errorf("got %v", err)
@@ -166,7 +165,7 @@ func TestALogThatEndsOnAWholeSecondByChanceIsNotTakenForRounded(t *testing.T) {
 		"a next row has no port":      {old: []string{row(40000, 5, "")}, next: []string{row(0, 5, ".2")}, refused: true},
 		"each of its rows is rounded": {old: []string{row(39999, 2, ".0"), row(40000, 5, ".0")}, refused: true},
 	} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		mustImport(t, cluster, text(tc.old...))
 		if _, err := importTexts(t, cluster, text(slices.Concat(tc.next, next)...)); errors.Is(err, errMayRepeat) != tc.refused || err != nil && !tc.refused {
 			t.Errorf("%s: got %v", name, err)
@@ -176,7 +175,7 @@ func TestALogThatEndsOnAWholeSecondByChanceIsNotTakenForRounded(t *testing.T) {
 
 func TestDifferentLogsThatGrowAlikeAreDistinctButACopyOfOneIsNot(t *testing.T) {
 	for _, row := range []func(int) string{noPort, withPort} {
-		cluster, opts := ingesttest.Start(t), Options{Patience: time.Minute, Distinct: true}
+		cluster, opts := startCluster(t), Options{Patience: time.Minute, Distinct: true}
 		a, b := log(0, 20, noPort), log(10, 40, onePort)
 		for n := range 3 {
 			mustImportWith(t, cluster, opts, file(a, log(40, 40+30*n, row)), file(b, log(40, 40+30*n, row)))
@@ -189,7 +188,7 @@ func TestDifferentLogsThatGrowAlikeAreDistinctButACopyOfOneIsNot(t *testing.T) {
 }
 
 func TestARotatedLogIsDistinctFromAnotherLogsNewRows(t *testing.T) {
-	cluster, opts := ingesttest.Start(t), Options{Distinct: true}
+	cluster, opts := startCluster(t), Options{Distinct: true}
 	mustImportWith(t, cluster, opts, file(log(0, 40, noPort)))
 	mustImportWith(t, cluster, opts, file(log(0, 70, noPort)), file(log(40, 70, noPort)))
 	wantAllEnded(t, cluster, 100)

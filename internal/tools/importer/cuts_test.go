@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 )
 
 func TestALogOfSeveralObserversCountsEachCallOnceWhereverItIsCut(t *testing.T) {
@@ -19,7 +17,7 @@ func TestALogOfSeveralObserversCountsEachCallOnceWhereverItIsCut(t *testing.T) {
 	text := func(rows []string) string { return firewallHeader + file(rows)[len(file()):] }
 	for cut := 1; cut < len(rows); cut++ {
 		for _, opts := range []Options{{Patience: time.Minute}, {Patience: time.Minute, SkipCovered: true}} {
-			cluster := ingesttest.Start(t)
+			cluster := startCluster(t)
 			mustImport(t, cluster, text(rows[:cut]))
 			if _, err := importWith(t, cluster, opts, text(rows[cut:])); errors.Is(err, errMayRepeat) != (cut != 4) {
 				t.Errorf("cut at %d: got %v", cut, err)
@@ -37,7 +35,7 @@ func TestALogOfSeveralObserversCountsEachCallOnceWhereverItIsCut(t *testing.T) {
 }
 
 func TestOneObserversLogMayBeCutAnywhere(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	for second := range 3 {
 		mustImport(t, cluster, firewallHeader+firewallRow(second, "a", 40000, "tcp,allow"))
 	}
@@ -46,7 +44,7 @@ func TestOneObserversLogMayBeCutAnywhere(t *testing.T) {
 
 func TestACaptureThatRepeatsAnImportedOnesHandshakeIsRefusedAlone(t *testing.T) {
 	for _, open := range []int{1, 100} {
-		cluster, first := ingesttest.Start(t), capture(0, open, 8*time.Second)+capture(0, open, 9*time.Second)
+		cluster, first := startCluster(t), capture(0, open, 8*time.Second)+capture(0, open, 9*time.Second)
 		next := capture(0, open, 11*time.Second) + capture(500, 501, 12*time.Second)
 		mustImport(t, cluster, first)
 		wantRefused(t, cluster, next)
@@ -56,13 +54,13 @@ func TestACaptureThatRepeatsAnImportedOnesHandshakeIsRefusedAlone(t *testing.T) 
 		mustImport(t, cluster, capture(0, open, time.Minute))
 		wantAllEnded(t, cluster, 2*open+1)
 	}
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, capture(0, 1, 9*time.Second))
 	mustImport(t, cluster, capture(1, 2, 11*time.Second))
 }
 
 func TestAnOverlappingCutOfALogIsRefusedUnderAnotherFeed(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, file(log(100, 200, withPort)))
 	for _, rows := range [][2]int{{198, 300}, {0, 102}, {0, 300}} {
 		if _, err := importWith(t, cluster, Options{Patience: time.Minute, Feed: "other"}, file(log(rows[0], rows[1], withPort))); !errors.Is(err, errMayRepeat) {
@@ -75,7 +73,7 @@ func TestAnOverlappingCutOfALogIsRefusedUnderAnotherFeed(t *testing.T) {
 
 // No import has a hash of every row, and two machines behind one address may log equal rows. The answer goes by the user's word.
 func TestUnderAnotherFeedOnlyAnExactCopyIsRefused(t *testing.T) {
-	cluster, other := ingesttest.Start(t), Options{Patience: time.Minute, Feed: "other"}
+	cluster, other := startCluster(t), Options{Patience: time.Minute, Feed: "other"}
 	mustImport(t, cluster, file(log(0, 300, noPort)))
 	if _, err := importWith(t, cluster, other, file(log(0, 300, noPort))); !errors.Is(err, errMayRepeat) {
 		t.Fatalf("got %v", err)
@@ -85,7 +83,7 @@ func TestUnderAnotherFeedOnlyAnExactCopyIsRefused(t *testing.T) {
 }
 
 func TestATenthOfALogIsRefusedUnderAnotherFeedWhereverItLies(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, file(log(0, 300, withPort)))
 	for first := 0; first <= 270; first += 5 {
 		if _, err := importWith(t, cluster, Options{Patience: time.Minute, Feed: "other"}, file(log(first, first+30, withPort))); !errors.Is(err, errMayRepeat) {
@@ -97,7 +95,7 @@ func TestATenthOfALogIsRefusedUnderAnotherFeedWhereverItLies(t *testing.T) {
 
 func TestALogThatHasLostItsFirstRowsIsNotDistinctButItsSuccessorIs(t *testing.T) {
 	for _, row := range []func(int) string{withPort, noPort, onePort} {
-		cluster, path, opts := ingesttest.Start(t), filepath.Join(t.TempDir(), "log"), Options{Distinct: true}
+		cluster, path, opts := startCluster(t), filepath.Join(t.TempDir(), "log"), Options{Distinct: true}
 		for _, rows := range [][2]int{{0, 105}, {10, 120}, {105, 200}} {
 			if err := importAt(t, cluster, opts, path, file(log(rows[0], rows[1], row))); errors.Is(err, errMayRepeat) != (rows[0] == 10) {
 				t.Errorf("rows %v: got %v", rows, err)
@@ -108,7 +106,7 @@ func TestALogThatHasLostItsFirstRowsIsNotDistinctButItsSuccessorIs(t *testing.T)
 }
 
 func TestACaptureNeedsOnlyTheOneBeforeItThoughEachCutHasAHandshake(t *testing.T) {
-	cluster, before := ingesttest.Start(t), []string(nil)
+	cluster, before := startCluster(t), []string(nil)
 	for n := range 4 {
 		at := time.Duration(n) * time.Minute
 		next := capture(n, n+1, at+time.Second) + capture(100+n, 101+n, at) + capture(n+1, n+2, at+56*time.Second)
@@ -129,7 +127,7 @@ func TestNoCallCountsIfAnotherObserversRowOfItIsSkipped(t *testing.T) {
 		}
 		return firewallHeader + strings.Join(rows, "")
 	}
-	cluster, skip := ingesttest.Start(t), Options{Patience: time.Minute, SkipCovered: true}
+	cluster, skip := startCluster(t), Options{Patience: time.Minute, SkipCovered: true}
 	mustImport(t, cluster, export(0, 180, true))
 	if _, err := importWith(t, cluster, skip, export(60, 300, true)); !errors.Is(err, errMayRepeat) {
 		t.Fatalf("got %v", err)

@@ -120,3 +120,9 @@ func holding(cluster *ingesttest.Cluster) (names []string) {
 	}
 	return names
 }
+
+func startCluster(t *testing.T) *ingesttest.Cluster {
+	cluster := ingesttest.Start(t)
+	cluster.Finalize()
+	return cluster
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/leasemap/leasemap/api"
@@ -14,7 +15,7 @@ import (
 
 // addFormerClaims adds the further imports that are in rest's file as an earlier release read it: whole, or as long as it was then.
 func (p *planner) addFormerClaims(ctx context.Context, release records.Release, rest *piece, claims []claim) ([]claim, error) {
-	former, err := p.set.AsReadBy(ctx, release, rest.file, rest.flows.Batches[0].Scope)
+	former, err := p.set.AsReadBy(ctx, release, rest.file, rest.flows.Batches[0].Scope, math.MaxInt)
 	if former == nil || err != nil {
 		return claims, err
 	}

@@ -18,6 +18,7 @@ import (
 // another observer may date a call earlier or deny it, and a captured call that has no answer yet may fail.
 //
 // Invariant: the cluster knows of every flow that was held back, and keeps its window open until a command with that file finishes.
+// It learns of them as the command begins, or at cluster version 8 as that finishes.
 
 // A stream is a file's flows of one scope.
 type stream struct {
@@ -25,11 +26,15 @@ type stream struct {
 	scope wire.Scope
 }
 
-// pendingFrom returns the time of the first call that may get its answer after the command's captures. All of them are cut there.
+// pendingFrom returns the time of the first flow that an event after the command's captures may change. All of them are cut there.
+// That is any flow of their last window, and any call that may still get its answer.
 func (im *importer) pendingFrom() int64 {
 	from, end := int64(math.MaxInt64), int64(0)
 	for _, f := range im.set.Files {
 		end = max(end, f.Own.Last)
+	}
+	if end > 0 {
+		from = windowStart(end - records.TieDelay)
 	}
 	for _, f := range im.set.Files {
 		for _, h := range f.Pending {
@@ -104,6 +109,7 @@ func (p *planner) noteHeld(ctx context.Context, c *piece) error {
 		n      int
 		sum    uint64
 		middle []uint64
+		all    []uint64
 	)
 	err := p.set.EachFlow(ctx, c.flows, func(flow *wire.Flow, _ wire.Scope) {
 		if n == 0 {
@@ -111,17 +117,20 @@ func (p *planner) noteHeld(ctx context.Context, c *piece) error {
 		} else if len(middle) < middlePairs && n >= (len(middle)+1)*(c.Flows-1)/middlePairs {
 			middle = append(middle, runSum(flow, 0))
 		}
-		n, sum = n+1, sum+runSum(flow, n)
+		if n, sum = n+1, sum+runSum(flow, n); p.finalized && c.file.Observers != "" {
+			all = append(all, runSum(flow, 0))
+		}
 	})
-	c.Origin.Middle, c.Origin.Tail = middleText(middle), sumText(sum, "")
+	c.Origin.Middle, c.Origin.Tail, c.Origin.Sketch = middleText(middle), sumText(sum, ""), sketchText(all)
 	return err
 }
 
-// heldFlows returns a record of the held flows for each file that they come from, and tells the result.
+// recordHeld makes a record of the held flows for each file that they come from, and tells the result.
 // A log is known again by its origin, and a capture by its own events.
-func (im *importer) heldFlows() (all []api.Import) {
+func (im *importer) recordHeld(context.Context) error {
+	var all []api.Import
 	from := im.pendingFrom()
-	im.result.Held = countOf(im.held)
+	im.result.Held, im.result.HeldIn = countOf(im.held), nil
 	for _, c := range im.held {
 		for _, f := range im.set.Files {
 			// Captures that were joined and had ended by then are not needed again.
@@ -130,10 +139,10 @@ func (im *importer) heldFlows() (all []api.Import) {
 			}
 			place, _ := locate(f)
 			i := api.Import{Name: nameAfter(im.name, strconv.Itoa(len(all))), Feed: c.Feed, Network: c.Network, Digest: c.Digest, Flows: c.Flows, File: label(place)}
-			i.First, i.Last, i.Origin = c.First, c.Last, api.ImportOrigin{Rows: c.Origin.Rows, Sum: c.Origin.Sum, Observers: c.file.Observers, Head: c.Origin.Head, Middle: c.Origin.Middle, Tail: c.Origin.Tail}
+			i.First, i.Last, i.Origin = c.First, c.Last, api.ImportOrigin{Rows: c.Origin.Rows, Sum: c.Origin.Sum, Observers: c.file.Observers, Head: c.Origin.Head, Middle: c.Origin.Middle, Tail: c.Origin.Tail, Sketch: c.Origin.Sketch}
 			reach := span{c.First.UnixNano() - records.ObserverSkew, c.Last.UnixNano() + records.ObserverSkew}
 			if c.file.Observers == "" {
-				reach, i.Origin = reachOf(c), api.ImportOrigin{Rows: f.Own.Count, Sum: sumText(f.Own.First, "")}
+				reach, i.Origin = reachOf(c), api.ImportOrigin{Rows: f.Own.Count, Sum: sumText(cmp.Or(f.Own.First, f.Own.FirstSocket), "")}
 				for _, h := range c.file.Pending {
 					reach.last = max(reach.last, h.Until)
 				}
@@ -144,7 +153,18 @@ func (im *importer) heldFlows() (all []api.Import) {
 			}
 		}
 	}
-	return all
+	im.heldRecords = all
+	return nil
+}
+
+// lastHeld names the feed's last held flows, as the cluster last told.
+func (im *importer) lastHeld() (name string) {
+	for _, held := range im.earlier.Held {
+		if held.Feed == im.Feed {
+			name = held.Name
+		}
+	}
+	return name
 }
 
 func countOf(pieces []*piece) (flows int) {
@@ -165,9 +185,9 @@ func (p *planner) checkHeld(ctx context.Context) error {
 			p.settles = append(p.settles, held.Name)
 			continue
 		}
-		atHand, err := p.hasFileOf(ctx, held)
+		atHand, err := p.repeats(ctx, held)
 		if !atHand && err == nil {
-			atHand, err = p.repeats(ctx, held)
+			atHand, err = p.hasFileOf(ctx, held)
 		}
 		if err != nil {
 			return err
@@ -217,15 +237,15 @@ type heldRun struct {
 	name  string
 }
 
-// findHeldRun returns the rows among a piece's file that equal some held ones, all and in their order. A log that is out of
+// findHeldRuns returns the rows among a piece's file that equal some held ones, all and in their order. A log that is out of
 // order has held rows at covered times. No import has those, unless it has the first, which is later than all that was sent before.
-func (p *planner) findHeldRun(ctx context.Context, c *piece) (heldRun, error) {
-	for n := 0; p.SkipCovered && c.file.Observers != "" && n < len(p.earlier.Held); n++ {
+func (p *planner) findHeldRuns(ctx context.Context, c *piece) (runs []heldRun, err error) {
+	for n := 0; p.SkipCovered && c.file.Observers != "" && n < len(p.earlier.Held) && err == nil; n++ {
 		held, run, flows := &p.earlier.Held[n], heldRun{name: p.earlier.Held[n].Name}, 0
 		if !c.SameObserver(held) || !spanOf(c.file).meets(timesOf(held)) {
 			continue
 		}
-		err := p.set.EachRow(ctx, c.file, func(flow *wire.Flow, scope wire.Scope, at records.Position) {
+		err = p.set.EachRow(ctx, c.file, func(flow *wire.Flow, scope wire.Scope, at records.Position) {
 			if scope != c.flows.Batches[0].Scope || flows == held.Flows || flows == 0 && sumText(runSum(flow, 0), "") != held.Origin.Head {
 				return
 			}
@@ -234,35 +254,52 @@ func (p *planner) findHeldRun(ctx context.Context, c *piece) (heldRun, error) {
 			}
 			run.End, run.Sum, flows = at.Row+1, run.Sum+runSum(flow, flows), flows+1
 		})
-		if err != nil || sumText(run.Sum, "") == held.Origin.Tail {
-			return run, err
+		if sumText(run.Sum, "") == held.Origin.Tail {
+			runs = append(runs, run)
 		}
 	}
-	return heldRun{}, nil
+	return runs, err
 }
 
 // hasFileOf reports whether a file of the command begins with the one from which some flows were held back.
 func (p *planner) hasFileOf(ctx context.Context, held *api.Import) (found bool, err error) {
 	for _, f := range p.set.Files {
-		found = found || f.Own.Count >= held.Origin.Rows && sumText(f.Own.First, "") == held.Origin.Sum
+		found = found || f.Own.Count >= held.Origin.Rows && (sumText(f.Own.First, "") == held.Origin.Sum || sumText(f.Own.FirstSocket, "") == held.Origin.Sum)
 		for _, b := range slices.CompactFunc(slices.Clone(f.Batches), func(a, b *records.Batch) bool { return a.Scope == b.Scope }) {
-			if !found && f.Observers != "" && spanOf(f).meets(timesOf(held)) {
-				begun, _, readErr := p.beginnings(ctx, f, b.Scope, []*api.Import{held})
-				found, err = len(begun) > 0, cmp.Or(err, readErr)
+			if !found && f.Observers != "" && spanOf(f).meets(timesOf(held)) && err == nil {
+				found, err = p.beginsAs(ctx, f, b.Scope, held)
 			}
 		}
 	}
 	return found, err
 }
 
+// beginsAs reports whether a log's rows of a scope begin with those that the file of some held flows had.
+func (p *planner) beginsAs(ctx context.Context, f *records.File, scope wire.Scope, held *api.Import) (bool, error) {
+	begun, _, err := p.beginnings(ctx, f, scope, []*api.Import{held})
+	if len(begun) > 0 || err != nil || f.Rows(scope).End < held.Origin.Rows {
+		return len(begun) > 0, err
+	}
+	// A later row may have changed which of those are one call, and so may another release.
+	for _, release := range []records.Release{records.ThisRelease, records.Release060} {
+		then, err := p.set.AsReadBy(ctx, release, f, scope, held.Origin.Rows)
+		if err != nil || then != nil && sumText(then.Rows(scope).Sum, scope) == held.Origin.Sum {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
 // repeats reports whether the command's logs stand in for the one from which some flows were held back. SkipCovered is the user's word
 // that they are exports of one log, and not that this one reaches far enough. Rows that came late can make up any count, so it must
-// have the held rows that the record names: the first and last in the log's order, some between, and those with the least and greatest time.
+// have the held rows that the record names. Its sketch names all. At cluster version 8 it has only the first and last in the log's order,
+// some between, and those with the least and greatest time.
 func (p *planner) repeats(ctx context.Context, held *api.Import) (_ bool, err error) {
 	if !p.SkipCovered || held.Origin.Observers == "" {
 		return false, nil
 	}
-	rows, times, lacking := 0, timesOf(held), middleOf(&held.Origin)
+	var sums []uint64
+	times, lacking := timesOf(held), middleOf(&held.Origin)
 	var hasHead, hasEarliest, hasLatest bool
 	for _, c := range slices.Concat(p.pieces, p.held) {
 		if c.file.Observers != "" && !c.counted && c.SameObserver(held) && timesOf(&c.Import).meets(times) && err == nil {
@@ -271,12 +308,12 @@ func (p *planner) repeats(ctx context.Context, held *api.Import) (_ bool, err er
 					return
 				}
 				sum := runSum(flow, 0)
-				rows, lacking = rows+1, slices.DeleteFunc(lacking, func(named uint64) bool { return named == sum })
+				sums, lacking = append(sums, sum), slices.DeleteFunc(lacking, func(named uint64) bool { return named == sum })
 				hasHead = hasHead || sumText(sum, "") == held.Origin.Head
 				hasEarliest, hasLatest = hasEarliest || flow.Time == times.first, hasLatest || flow.Time == times.last
 			})
 		}
 	}
 	hasEnds := hasHead && hasEarliest && hasLatest
-	return hasEnds && len(lacking) == 0 && rows >= held.Flows, err
+	return hasEnds && len(lacking) == 0 && len(sums) >= held.Flows && sketchIsAmong(held.Origin.Sketch, sums), err
 }

@@ -78,7 +78,7 @@ func wantAllEnded(t *testing.T, cluster *ingesttest.Cluster, flows int) {
 }
 
 func TestTheWatermarksAreHeldUntilAllIsIn(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	var taken []int
 	cluster.OnImport = func(r api.ImportRequest) {
 		if taken = append(taken, len(cluster.State().Taken)); !r.Finish && r.HoldAt.Unix() != start-1 || len(r.Imports) != 3 {
@@ -96,7 +96,7 @@ func TestTheWatermarksAreHeldUntilAllIsIn(t *testing.T) {
 }
 
 func TestAnImportSpeaksForNoOtherSource(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, `{"source":"sched","kind":"acquire","time":"2027-01-05T03:00:00Z","address":"10.0.0.1","workload":"cart-1","service":"cart"}`)
 	if a := cluster.State().Taken; len(a) != 1 || a[0].Source != "sched" || !a[0].EventsOnly || a[0].Last || a[0].CompleteBefore != 0 {
 		t.Errorf("it sent %+v", a)
@@ -105,7 +105,7 @@ func TestAnImportSpeaksForNoOtherSource(t *testing.T) {
 
 func TestImportStartsOverAtAClusterThatReplacesTheFirst(t *testing.T) {
 	for events, texts := range [][]string{{flows(90_000, 80)}, {flows(90_000, 80), leases}} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		var once sync.Once
 		got, err := importWith(t, cluster, Options{Patience: time.Minute, OnSent: func(int) { once.Do(cluster.Replace) }}, texts...)
 		state := cluster.State()
@@ -117,7 +117,7 @@ func TestImportStartsOverAtAClusterThatReplacesTheFirst(t *testing.T) {
 }
 
 func TestFileCountsOnceBesideOtherFiles(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	if _, err := importTexts(t, cluster, flows(10, 80)); err != nil {
 		t.Fatal(err)
 	}
@@ -129,7 +129,7 @@ func TestFileCountsOnceBesideOtherFiles(t *testing.T) {
 }
 
 func TestFailedImportKeepsItsHoldAndIsResumed(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
 		if len(a.Flows) == 5 {
 			f.Refuse = api.CodeForbidden
@@ -152,7 +152,7 @@ func TestFailedImportKeepsItsHoldAndIsResumed(t *testing.T) {
 }
 
 func TestLateAndRefusedRecordsAreReported(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	cluster.Inject(func(a ingesttest.Attempt) ingesttest.Fault {
 		if len(a.Flows) == 5 {
 			return ingesttest.Fault{Refuse: api.CodeExpired}
@@ -174,7 +174,7 @@ func TestLateAndRefusedRecordsAreReported(t *testing.T) {
 }
 
 func TestLeasesOlderThanHistorySendNothingAndLeaveNoHold(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	cluster.ExpiredBefore = time.Unix(start, 0)
 	cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
 		if len(a.Events) > 0 {
@@ -204,7 +204,7 @@ func TestAQuestionThatHangsIsAskedAgain(t *testing.T) {
 }
 
 func TestFlowsThatWereRefusedAsTooOldMayComeAgain(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	cluster.ExpiredBefore = time.Unix(start+1, 0)
 	cluster.Inject(func(a ingesttest.Attempt) ingesttest.Fault {
 		if len(a.Flows) > 0 && a.Flows[0].Time < cluster.ExpiredBefore.UnixNano() {

@@ -25,7 +25,7 @@ const (
 // leaveAsFormerly sends a request from each source. That of oldBatches has the log's flows.
 func leaveAsFormerly(t *testing.T, last bool, names ...string) *ingesttest.Cluster {
 	t.Helper()
-	cluster, elsewhere := ingesttest.Start(t), ingesttest.Start(t)
+	cluster, elsewhere := startCluster(t), startCluster(t)
 	mustImport(t, elsewhere, file(log(0, 100, withPort)))
 	c, err := client.New(client.Config{Nodes: cluster.Nodes})
 	if err != nil {
@@ -108,7 +108,7 @@ func TestAnEarlierReleasesUnfinishedCommandIsNotContinued(t *testing.T) {
 }
 
 func TestAFileOfOneInstantFromAnEarlierReleaseMayNotGrow(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	c, err := client.New(client.Config{Nodes: cluster.Nodes})
 	if err != nil {
 		t.Fatal(err)
@@ -124,7 +124,7 @@ func TestAFileOfOneInstantFromAnEarlierReleaseMayNotGrow(t *testing.T) {
 }
 
 func TestAFileThatSharesTimeWithOneOfAnEarlierReleaseIsRefused(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	c, err := client.New(client.Config{Nodes: cluster.Nodes})
 	if err != nil {
 		t.Fatal(err)
@@ -145,7 +145,7 @@ func TestAFileThatSharesTimeWithOneOfAnEarlierReleaseIsRefused(t *testing.T) {
 }
 
 func TestAnUnfinishedLogThatAnEarlierReleaseReadOtherwiseIsRefused(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	c, err := client.New(client.Config{Nodes: cluster.Nodes})
 	if err != nil {
 		t.Fatal(err)

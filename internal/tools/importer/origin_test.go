@@ -117,7 +117,7 @@ func TestAGrowingLogCountsOnceThroughInterruptionsExpiryAndRestores(t *testing.T
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			l := firewallLog{Rand: rand.New(rand.NewPCG(seed%16, 0)), apart: seed >= 16, text: firewallHeader, now: 5, port: 40000, calls: map[loggedCall]int{}}
-			cluster, opts, final, restored := ingesttest.Start(t), Options{Patience: time.Minute, Distinct: seed%2 == 0}, 0, 0
+			cluster, opts, final, restored := startCluster(t), Options{Patience: time.Minute, Distinct: seed%2 == 0}, 0, 0
 			path := filepath.Join(t.TempDir(), "log")
 			for range 12 {
 				held := l.now - 3
@@ -148,7 +148,7 @@ func TestAGrowingLogCountsOnceThroughInterruptionsExpiryAndRestores(t *testing.T
 }
 
 func TestADenialOfAnImportedCallIsAFailedWitness(t *testing.T) {
-	cluster, allowed := ingesttest.Start(t), firewallHeader+firewallRow(1, "a", 40000, "tcp,allow")
+	cluster, allowed := startCluster(t), firewallHeader+firewallRow(1, "a", 40000, "tcp,allow")
 	mustImport(t, cluster, allowed)
 	for range 2 {
 		mustImport(t, cluster, allowed+firewallRow(1, "b", 40000, "tcp,deny"))
@@ -159,7 +159,7 @@ func TestADenialOfAnImportedCallIsAFailedWitness(t *testing.T) {
 }
 
 func TestALogsSuccessorAtItsPathDoesNotPassForGrown(t *testing.T) {
-	cluster, path, rows := ingesttest.Start(t), filepath.Join(t.TempDir(), "log"), log(0, 20, noPort)
+	cluster, path, rows := startCluster(t), filepath.Join(t.TempDir(), "log"), log(0, 20, noPort)
 	if err := errors.Join(importAt(t, cluster, Options{}, path, file(rows[:2])), os.Rename(path, path+".1")); err != nil {
 		t.Fatal(err)
 	}
@@ -184,7 +184,7 @@ func TestALogIsKnownAsAnEarlierReleaseReadIt(t *testing.T) {
 		for variant := range 4 {
 			// That release would not have known the log again itself, after a denial or a row with no port.
 			done, more := variant%2 == 1, strings.Repeat(firewallRow(3, "a", 0, "icmp,allow")+firewallRow(3, "b", 40003, "tcp,deny"), variant/2)
-			cluster, first, last := ingesttest.Start(t), time.Unix(start, 0), time.Unix(start+3, 0)
+			cluster, first, last := startCluster(t), time.Unix(start, 0), time.Unix(start+3, 0)
 			c, err := client.New(client.Config{Nodes: cluster.Nodes})
 			if err != nil {
 				t.Fatal(err)
@@ -210,7 +210,7 @@ func TestALogIsKnownAsAnEarlierReleaseReadIt(t *testing.T) {
 
 func TestALogAndItsOlderCopyCountOnceAfterTheirStartHasExpired(t *testing.T) {
 	for _, opts := range []Options{{}, {Distinct: true}} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		mustImport(t, cluster, file(log(0, 100, withPort)))
 		mustImport(t, cluster, file(log(0, 200, withPort)))
 		cluster.Expire(time.Unix(start+10, 0))
@@ -220,7 +220,7 @@ func TestALogAndItsOlderCopyCountOnceAfterTheirStartHasExpired(t *testing.T) {
 }
 
 func TestAnOriginTakesThePlaceOfAShorterImportThatItsFileBeginsWith(t *testing.T) {
-	cluster, texts := ingesttest.Start(t), []string{firewallHeader + firewallRow(0, "a", 0, "tcp,allow") + firewallRow(1, "a", 0, "tcp,allow")}
+	cluster, texts := startCluster(t), []string{firewallHeader + firewallRow(0, "a", 0, "tcp,allow") + firewallRow(1, "a", 0, "tcp,allow")}
 	for n := range 3 {
 		texts = append(texts, texts[n]+firewallRow(2+n, "a", 40000+n, "tcp,allow")+firewallRow(2+n, "a", 0, "tcp,allow"))
 	}
@@ -242,7 +242,7 @@ func TestWitnessesOfRowsThatAnEarlierReleaseImportedAreKnownAgain(t *testing.T) 
 		return text
 	}
 	// Release 0.5.0 made one failed flow of each two rows, and recorded no origin.
-	scratch, cluster := ingesttest.Start(t), ingesttest.Start(t)
+	scratch, cluster := startCluster(t), startCluster(t)
 	for parts := range 3 {
 		mustImport(t, scratch, grown(parts+1, false))
 	}
@@ -275,7 +275,7 @@ func TestExportsOfTwoPrecisionsThatShareASecondAreRefused(t *testing.T) {
 		}
 		return text
 	}
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, export(0, 10, ""))
 	if _, err := importWith(t, cluster, Options{SkipCovered: true, Patience: time.Minute}, export(5, 20, ".4")); err == nil || !strings.Contains(err.Error(), "one precision") {
 		t.Errorf("got %v", err)
@@ -285,4 +285,21 @@ func TestExportsOfTwoPrecisionsThatShareASecondAreRefused(t *testing.T) {
 		t.Errorf("with whole seconds last, got %v", err)
 	}
 	wantAllEnded(t, cluster, 20)
+}
+
+// Without the field history, this release reads the rows as 0.6.0 did.
+func TestALogOfZeekIsKnownAsRelease060ReadIt(t *testing.T) {
+	for _, observer := range []string{"", "a"} {
+		log := func(history string, seconds int) string {
+			text := "time,sensor,src,dst,proto,conn_state," + history + "\n"
+			for n := range seconds {
+				text += fmt.Sprintf("%d,%s,10.0.0.1:%d,10.0.0.2:443,%s\n", start+10*(n/2), observer, 40000+n, []string{"tcp,SF,ShAFf", "tcp,SH,F", "icmp,OTH,-"}[n%3])
+			}
+			return text
+		}
+		cluster := startCluster(t)
+		mustImportWith(t, cluster, Options{More: true}, log("unread", 31))
+		mustImport(t, cluster, log("history", 60))
+		wantAllEnded(t, cluster, 40)
+	}
 }

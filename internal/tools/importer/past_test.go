@@ -28,7 +28,7 @@ func TestRowsFromBeforeAllHistoryAreLeftOutIfTheyWouldChangeNothing(t *testing.T
 		"it needs sending after restore": {start, []api.Holder{endedJob, contested}, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := ingesttest.Start(t)
+			cluster := startCluster(t)
 			cluster.ExpiredBefore = time.Unix(history, 0)
 			cluster.History = api.HistoryAnswer{Holders: c.holders, SettledBefore: time.Unix(start, 0)}
 			cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
@@ -59,7 +59,7 @@ func TestARouteThatWasReplacedBeforeAllHistoryIsLeftOut(t *testing.T) {
 		route(900, "old", "80,,") + route(50, "kept", "80,,"):             false,
 		route(900, "kept", "80,,") + route(800, "never-imported", "80,,"): false,
 	} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		cluster.ExpiredBefore = time.Unix(start-100, 0)
 		cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
 			if slices.ContainsFunc(a.Events, func(e api.Event) bool { return e.Backend != "kept" }) {

@@ -325,16 +325,21 @@ func (p *planner) place(ctx context.Context, c *piece) error {
 		}
 		return key{interval: stretchAt(covered, t)}
 	}
-	held, err := p.findHeldRun(ctx, c)
-	resumes := held.End > 0 && !keyAt(held.began).covered
-	p.resumed[held.name] = p.resumed[held.name] || resumes
+	resumed, err := p.findHeldRuns(ctx, c)
+	resumed = slices.DeleteFunc(resumed, func(run heldRun) bool { return keyAt(run.began).covered })
+	for _, run := range resumed {
+		p.resumed[run.name] = true
+	}
 	keys, parts := []key{keyAt(c.First.UnixNano())}, []*records.File{c.flows}
-	if (keys[0] != keyAt(c.Last.UnixNano()) || resumes) && err == nil {
+	if (keys[0] != keyAt(c.Last.UnixNano()) || len(resumed) > 0) && err == nil {
 		keys, parts, err = records.Split(ctx, p.set, c.flows, func(flow *wire.Flow, _ wire.Scope, at records.Position) key {
-			if k := keyAt(flow.Time); !resumes || !k.covered || at.Row < held.Start || at.Row >= held.End {
-				return k
+			k := keyAt(flow.Time)
+			for _, run := range resumed {
+				if !k.tooOld && run.Start <= at.Row && at.Row < run.End { // They stay together, since one may date another's call.
+					return keyAt(run.began)
+				}
 			}
-			return keyAt(held.began)
+			return k
 		})
 	}
 	for i := 0; i < len(keys) && err == nil; i++ {

@@ -22,7 +22,7 @@ func TestAFileIsKnownWhateverRangesItsNetworkHas(t *testing.T) {
 	in := func(network, local string) string {
 		return "time,src,dst,network,local\n" + fmt.Sprintf("%d.5,10.0.0.1:40000,192.0.2.1:443,%s,%s\n", start, network, local)
 	}
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, in("east", "10.0.0.0/16"))
 	wantRefused(t, cluster, in("east", "10.0.0.0/16 10.96.0.0/12"))
 	mustImport(t, cluster, in("west", "10.0.0.0/16"))
@@ -30,11 +30,11 @@ func TestAFileIsKnownWhateverRangesItsNetworkHas(t *testing.T) {
 
 func TestAnExcerptOfTwoFilesIsRefusedBesideThem(t *testing.T) {
 	rows := fractional(log(0, 1000, noPort), 0)
-	wantRefused(t, ingesttest.Start(t), file(rows[:500]), file(rows[500:]), file(rows[100:102], rows[700:720]))
+	wantRefused(t, startCluster(t), file(rows[:500]), file(rows[500:]), file(rows[100:102], rows[700:720]))
 }
 
 func TestLogsWithAnEqualRowInTheSecondOfTheirCutMayBeCalledDistinct(t *testing.T) {
-	cluster, next := ingesttest.Start(t), file(log(105, 106, onePort), log(106, 200, withPort))
+	cluster, next := startCluster(t), file(log(105, 106, onePort), log(106, 200, withPort))
 	mustImport(t, cluster, file(log(0, 105, onePort)))
 	if _, err := importTexts(t, cluster, next); !errors.Is(err, errMayRepeat) {
 		t.Fatalf("got %v", err)
@@ -47,7 +47,7 @@ func TestLogsWithAnEqualRowInTheSecondOfTheirCutMayBeCalledDistinct(t *testing.T
 func TestNoExcerptOfAnImportedFileCountsAgain(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for _, rows := range [][]string{log(0, 3000, withPort), log(0, 3000, noPort), log(0, 3000, onePort), fractional(log(0, 3000, noPort), 0)} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		mustImport(t, cluster, file(rows))
 		for range 10 {
 			from := random.IntN(len(rows))
@@ -65,7 +65,7 @@ func TestNoExcerptOfAnImportedFileCountsAgain(t *testing.T) {
 func TestOverlappingStretchesWithNoPortsAreRefused(t *testing.T) {
 	a, b := file(log(0, 105, noPort)), file(log(55, 200, noPort))
 	for _, order := range [][]string{{a, b}, {b, a}} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		wantRefused(t, cluster, order...)
 		mustImport(t, cluster, order[0])
 		wantRefused(t, cluster, order[1])
@@ -73,14 +73,14 @@ func TestOverlappingStretchesWithNoPortsAreRefused(t *testing.T) {
 }
 
 func TestAnExcerptOfSeveralImportedFilesIsRefused(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, file(log(0, 3000, withPort)))
 	mustImport(t, cluster, file(log(3000, 6000, withPort)))
 	wantRefused(t, cluster, file(log(100, 103, withPort), log(5000, 5003, withPort)))
 }
 
 func TestAnExcerptIsRefusedBesideItsImportedFile(t *testing.T) {
-	cluster, whole := ingesttest.Start(t), file(log(0, 3000, noPort))
+	cluster, whole := startCluster(t), file(log(0, 3000, noPort))
 	mustImport(t, cluster, whole)
 	wantRefused(t, cluster, whole, file(log(1000, 1030, noPort)))
 }
@@ -94,7 +94,7 @@ func TestAFileWithALocalRangeMoreOrLessIsRefused(t *testing.T) {
 		wide := in("east,10.0.0.0/16 10.96.0.0/12")
 		for _, narrow := range []string{in("east,10.96.0.0/12"), in(",")} {
 			for _, order := range [][]string{{narrow, wide}, {wide, narrow}} {
-				cluster := ingesttest.Start(t)
+				cluster := startCluster(t)
 				mustImport(t, cluster, order[0])
 				wantRefused(t, cluster, order[1])
 			}
@@ -104,20 +104,20 @@ func TestAFileWithALocalRangeMoreOrLessIsRefused(t *testing.T) {
 
 func TestOneRepeatedLineAmongNewOnesIsRefused(t *testing.T) {
 	old, others := log(0, 300, withPort), log(0, 400, func(i int) string { return strings.Replace(withPort(i), "10.0.0.1", "10.0.0.9", 1) })
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, file(old))
 	for _, line := range []int{10, 150, 289} {
 		mixed := file(others, old[line:line+1])
 		wantRefused(t, cluster, mixed)
 		wantRefused(t, cluster, file(old), mixed)
-		wantRefused(t, ingesttest.Start(t), mixed, file(old))
+		wantRefused(t, startCluster(t), mixed, file(old))
 	}
 	mustImport(t, cluster, file(others), file(old))
 	wantAllEnded(t, cluster, 700)
 }
 
 func TestTheLogsOfNetworksWithTheSameRangesAllCount(t *testing.T) {
-	cluster, rows := ingesttest.Start(t), log(0, 1000, func(i int) string { return fmt.Sprintf("10.0.%d.%d,40000", i/250, i%250) })
+	cluster, rows := startCluster(t), log(0, 1000, func(i int) string { return fmt.Sprintf("10.0.%d.%d,40000", i/250, i%250) })
 	for _, network := range []string{"east", "west", "north"} {
 		mustImport(t, cluster, "time,src_ip,src_port,dst_ip,dst_port,network,local\n"+strings.ReplaceAll(strings.Join(rows, ""), "\n", ","+network+",10.0.0.0/16\n"))
 	}
@@ -125,7 +125,7 @@ func TestTheLogsOfNetworksWithTheSameRangesAllCount(t *testing.T) {
 }
 
 func TestTheLogsOfNetworksWhoseMachinesCallOneServerAllCount(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	for n, network := range []string{"east", "west", "north"} {
 		var rows []string
 		for i := range 600 {
@@ -185,22 +185,22 @@ func TestAFileCountsOnceOrIsRefused(t *testing.T) {
 					wantAllEnded(t, cluster, max(want, had))
 				}
 			}
-			apart := ingesttest.Start(t)
+			apart := startCluster(t)
 			mustImport(t, apart, file(tc.old))
 			try(apart, tc.apart, len(tc.old), file(tc.next))
 			try(apart, max(tc.apart, tc.together), len(tc.old), file(tc.next), file(tc.old))
-			try(ingesttest.Start(t), tc.together, 0, file(tc.next), file(tc.old))
+			try(startCluster(t), tc.together, 0, file(tc.next), file(tc.old))
 		})
 	}
 }
 
 func TestAnExcerptOfSeveralLogsWithWholeSecondsIsRefusedBesideThem(t *testing.T) {
 	a, b := log(0, 300, noPort), log(0, 300, func(i int) string { return fmt.Sprintf("10.0.2.%d,", i%3) })
-	wantRefused(t, ingesttest.Start(t), file(a), file(b), file(a[100:110], b[150:160]))
+	wantRefused(t, startCluster(t), file(a), file(b), file(a[100:110], b[150:160]))
 }
 
 func TestFeedsAddUp(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	for range 2 {
 		for n, feed := range []string{"", "web-1", "web-2"} {
 			mustImportWith(t, cluster, Options{Feed: feed}, file(log(n, 101+n, noPort)))
@@ -217,7 +217,7 @@ func TestTwoLogsThatShareAStreamOfCallsBothCountIfCalledDistinct(t *testing.T) {
 	for i := range 540 {
 		logs[i%2] = append(logs[i%2], fmt.Sprintf("%d,10.0.0.1,,10.0.0.2,443\n", start+i/9))
 	}
-	a, b, together, apart := file(logs[0]), file(logs[1]), ingesttest.Start(t), ingesttest.Start(t)
+	a, b, together, apart := file(logs[0]), file(logs[1]), startCluster(t), startCluster(t)
 	wantRefused(t, together, a, b)
 	mustImportWith(t, together, Options{Distinct: true}, a, b)
 	mustImport(t, apart, a)
@@ -231,7 +231,7 @@ func TestTwoLogsThatShareAStreamOfCallsBothCountIfCalledDistinct(t *testing.T) {
 }
 
 func TestSkippingSaysWhatItLeavesOut(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, file(log(55, 100, withPort)))
 	if got := mustImportWith(t, cluster, Options{SkipCovered: true}, file(log(0, 150, withPort))); got.Skipped != 50 || !got.Marked {
 		t.Errorf("got %+v", got)
@@ -259,7 +259,7 @@ func importTogether(t *testing.T, cluster *ingesttest.Cluster, texts ...string) 
 }
 
 func TestALogAndItsGrownCopyThatComeTogetherCountOnce(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	errs := importTogether(t, cluster, file(log(0, 100, withPort)), file(log(0, 101, withPort)))
 	if _, unfinished := errors.AsType[*Unfinished](errs[0]); errs[1] != nil || unfinished || errs[0] != nil && !errors.Is(errs[0], errMayRepeat) {
 		t.Fatalf("got %v", errs)
@@ -268,7 +268,7 @@ func TestALogAndItsGrownCopyThatComeTogetherCountOnce(t *testing.T) {
 }
 
 func TestOtherLogsThatComeTogetherAllCount(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	if err := errors.Join(importTogether(t, cluster, file(log(0, 100, withPort)), file(log(100, 200, withPort)))...); err != nil {
 		t.Fatal(err)
 	}
@@ -276,14 +276,14 @@ func TestOtherLogsThatComeTogetherAllCount(t *testing.T) {
 }
 
 func TestAFlowOfAFinalWindowDoesNotProveAFileNew(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, file(log(1000, 4000, withPort)))
 	cluster.FinalBefore = time.Unix(start+100, 0)
 	wantRefused(t, cluster, file(log(10, 12, withPort), log(2000, 2002, withPort)))
 }
 
 func TestAnExcerptOfFinalWindowsIsLeftToTheCluster(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, file(log(0, 300, noPort)))
 	cluster.FinalBefore = time.Unix(start+20, 0)
 	wantRefused(t, cluster, file(log(110, 201, noPort)))
@@ -293,7 +293,7 @@ func TestAnExcerptOfFinalWindowsIsLeftToTheCluster(t *testing.T) {
 func TestALogMayGrowAgainByEqualRows(t *testing.T) {
 	// A log of one second alone needs the user's word.
 	for opts, earlier := range map[*Options][]string{{}: log(9, 10, noPort), {SkipCovered: true}: nil} {
-		cluster, rows := ingesttest.Start(t), log(10, 20, noPort)
+		cluster, rows := startCluster(t), log(10, 20, noPort)
 		for _, more := range [][]string{nil, rows[:2], rows[:1], rows[:1], {rows[0], rows[0]}, rows[:10]} {
 			rows = append(rows, more...)
 			for range 2 {
@@ -309,7 +309,7 @@ func TestAGrownLogIsRefusedUnderAnotherFeedOrNetwork(t *testing.T) {
 		return "time,src_ip,src_port,dst_ip,dst_port,network,local\n" + strings.ReplaceAll(strings.Join(log(0, end, withPort), ""), "\n", ","+network+",10.244.0.0/16\n")
 	}
 	for _, end := range []int{100, 120} {
-		plain, local := ingesttest.Start(t), ingesttest.Start(t)
+		plain, local := startCluster(t), startCluster(t)
 		mustImport(t, plain, file(log(0, 100, withPort)))
 		if _, err := importWith(t, plain, Options{Patience: time.Minute, Feed: "web-2"}, file(log(0, end, withPort))); !errors.Is(err, errMayRepeat) {
 			t.Errorf("another feed gave %v", err)
@@ -327,7 +327,7 @@ func TestOtherCallsOfAnImportedFilesTimeCountOnTheUsersWord(t *testing.T) {
 		file(log(0, 100, noPort)),
 		strings.ReplaceAll(file(log(0, 100, noPort)), "10.0.0.2", "10.0.0.3"),
 	}
-	byFeed, distinct := ingesttest.Start(t), ingesttest.Start(t)
+	byFeed, distinct := startCluster(t), startCluster(t)
 	mustImport(t, byFeed, file(log(0, 3000, withPort)))
 	mustImport(t, distinct, file(log(0, 3000, withPort)))
 	for n, text := range others {
@@ -339,7 +339,7 @@ func TestOtherCallsOfAnImportedFilesTimeCountOnTheUsersWord(t *testing.T) {
 }
 
 func TestALogThatRepeatedTheOneBeforeKeepsItsNewRowsAsItGrows(t *testing.T) {
-	cluster, skip := ingesttest.Start(t), Options{SkipCovered: true}
+	cluster, skip := startCluster(t), Options{SkipCovered: true}
 	mustImport(t, cluster, file(log(0, 600, withPort)))
 	for _, end := range []int{1245, 1248, 1248, 1800, 1805} { // Most of these lie within a second.
 		mustImportWith(t, cluster, skip, file(log(570, end, withPort)))
@@ -349,7 +349,7 @@ func TestALogThatRepeatedTheOneBeforeKeepsItsNewRowsAsItGrows(t *testing.T) {
 
 func TestRunsOfOneJobThatOvertakeEachOtherCountEachRowOnce(t *testing.T) {
 	for _, order := range [][2]int{{200, 300}, {300, 200}} {
-		cluster, path, opts := ingesttest.Start(t), filepath.Join(t.TempDir(), "log"), Options{Patience: time.Minute, Distinct: true}
+		cluster, path, opts := startCluster(t), filepath.Join(t.TempDir(), "log"), Options{Patience: time.Minute, Distinct: true}
 		run := func(rows int) {
 			if err := os.WriteFile(path, []byte(file(log(0, rows, noPort))), 0o600); err != nil {
 				t.Error(err)
@@ -371,7 +371,7 @@ func TestRunsOfOneJobThatOvertakeEachOtherCountEachRowOnce(t *testing.T) {
 }
 
 func TestACaptureThatGoesOnInAnAbsentOnesWindowIsRefusedAndNotSkipped(t *testing.T) {
-	cluster, skip := ingesttest.Start(t), Options{Patience: time.Minute, SkipCovered: true}
+	cluster, skip := startCluster(t), Options{Patience: time.Minute, SkipCovered: true}
 	var captures []string
 	for n := range 3 {
 		captures = append(captures, strings.ReplaceAll(capture(4*n, 4*n+4, time.Duration(3*n)*time.Second), "SYN", `SYN":true,"ACK`))
@@ -399,7 +399,7 @@ func importAt(t *testing.T, cluster *ingesttest.Cluster, opts Options, path, tex
 // A log that was truncated within its only second, and written again, has the bytes and the inode of one that has grown.
 func TestALogGrowsAtItsPathFromOneSecondByEqualRowsOnlyOnTheUsersWord(t *testing.T) {
 	for _, opts := range []Options{{}, {Distinct: true}} {
-		cluster, path, rows := ingesttest.Start(t), filepath.Join(t.TempDir(), "log"), log(0, 10, noPort)
+		cluster, path, rows := startCluster(t), filepath.Join(t.TempDir(), "log"), log(0, 10, noPort)
 		for _, more := range [][]string{nil, rows[:2], rows[:1], rows[:1], {rows[0], rows[0]}, rows[:10], log(10, 30, noPort)} {
 			if rows = append(rows, more...); more != nil {
 				if err := importAt(t, cluster, opts, path, file(rows)); !errors.Is(err, errMayRepeat) || !strings.Contains(err.Error(), "--skip-covered") {
@@ -419,7 +419,7 @@ func TestALogGrowsAtItsPathFromOneSecondByEqualRowsOnlyOnTheUsersWord(t *testing
 func TestAnotherReadingOfAnImportedPathIsNotDistinct(t *testing.T) {
 	late, early := log(50, 80, noPort), log(0, 30, noPort)
 	for name, again := range map[string]string{"shorter and unsorted": file(late), "with a row left out": file(late[1:], early, log(90, 99, noPort))} {
-		cluster, path, opts := ingesttest.Start(t), filepath.Join(t.TempDir(), "log"), Options{Distinct: true}
+		cluster, path, opts := startCluster(t), filepath.Join(t.TempDir(), "log"), Options{Distinct: true}
 		if err := importAt(t, cluster, opts, path, file(late, early)); err != nil {
 			t.Fatal(err)
 		}
@@ -430,7 +430,7 @@ func TestAnotherReadingOfAnImportedPathIsNotDistinct(t *testing.T) {
 }
 
 func TestALogThatIsRotatedOnTheMinuteHasNoRoundedTimes(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImport(t, cluster, file(log(50, 310, noPort)), file(log(600, 603, noPort)))
 	wantAllEnded(t, cluster, 263)
 }

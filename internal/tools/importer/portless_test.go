@@ -7,8 +7,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
 )
 
 func TestRowsWithNoSourcePortThatMayBeOneCallNeedTheUsersWord(t *testing.T) {
@@ -60,7 +58,7 @@ func TestRowsWithNoSourcePortThatMayBeOneCallNeedTheUsersWord(t *testing.T) {
 		"which are called often":           {many(func(i int) string { return strings.Repeat(both(i, i%20, 40000+i), 30) }), true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster, rows := ingesttest.Start(t), strings.Count(strings.Join(tc.files, ""), "\n")
+			cluster, rows := startCluster(t), strings.Count(strings.Join(tc.files, ""), "\n")
 			for i := range tc.files {
 				tc.files[i] = header + tc.files[i]
 			}
@@ -87,7 +85,7 @@ func TestOverlappingExportsOfSeveralObserversWithNoPortsCountOnce(t *testing.T) 
 		}
 		return text
 	}
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImportWith(t, cluster, Options{Distinct: true}, export(0, 330))
 	if _, err := importWith(t, cluster, Options{Patience: time.Minute, SkipCovered: true}, export(270, 600)); err == nil || !strings.Contains(err.Error(), "keep --skip-covered") {
 		t.Fatalf("got %v", err)

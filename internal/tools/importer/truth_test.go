@@ -208,7 +208,7 @@ func TestEachCallOfAGrowingLogCountsOnceAsItHappenedOrTheImportIsRefused(t *test
 		for seed := range uint64(*seeds) {
 			t.Run(fmt.Sprint(name, " ", seed), func(t *testing.T) {
 				t.Parallel()
-				j := job{t: t, r: rand.New(rand.NewPCG(seed, 0)), cluster: ingesttest.Start(t)}
+				j := job{t: t, r: rand.New(rand.NewPCG(seed, 0)), cluster: startCluster(t)}
 				opts := tc.opts
 				opts.Patience = time.Minute
 				if err := j.play(tc.generate(j.r), opts, tc.rotates); err != nil {
@@ -222,7 +222,7 @@ func TestEachCallOfAGrowingLogCountsOnceAsItHappenedOrTheImportIsRefused(t *test
 // The job is not told of truncations. Each command must then count all its new rows, or none and say so.
 func TestALogThatIsTruncatedInPlaceLosesNoRowInSilence(t *testing.T) {
 	for seed := range uint64(4 * *seeds) {
-		j := job{t: t, r: rand.New(rand.NewPCG(seed, 0)), cluster: ingesttest.Start(t)}
+		j := job{t: t, r: rand.New(rand.NewPCG(seed, 0)), cluster: startCluster(t)}
 		h, log, opts := quietLog(j.r), filepath.Join(t.TempDir(), "log"), Options{Patience: time.Minute, More: true, Distinct: seed%2 == 0}
 		text, pending, want := h.header, 0, 0
 		for rest := h.lines; len(rest) > 0; {
@@ -249,7 +249,7 @@ func TestHeldFlowsKeepTheirWindowsOpenUntilTheirFileComesAgain(t *testing.T) {
 		"log":     {firewallHeader + firewallRow(5, "a", 1, "tcp,allow"), firewallHeader + firewallRow(6, "b", 1, "tcp,deny"), firewallHeader + firewallRow(500, "a", 2, "tcp,allow")},
 		"capture": {capture(1, 2, 5*time.Second), capture(1, 2, 11*time.Second), capture(2, 3, 500*time.Second)},
 	} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		first := mustImportWith(t, cluster, Options{More: true}, texts[0])
 		var report strings.Builder
 		if first.Print(&report); !strings.Contains(report.String(), "HELD: 1 more") || len(cluster.State().Flows) > 0 {
@@ -282,7 +282,7 @@ func TestACallThatIsTurnedDownJustAfterItsCaptureEndsHasFailed(t *testing.T) {
 	} {
 		later := strings.ReplaceAll(strings.ReplaceAll(answered, ":02.", ":08."), "40001", "40002")
 		for _, next := range [][]string{{answered + texts[0] + texts[1] + later}, {answered + texts[0], texts[1] + later}} {
-			j := job{cluster: ingesttest.Start(t)}
+			j := job{cluster: startCluster(t)}
 			mustImportWith(t, j.cluster, Options{More: true}, answered+texts[0])
 			mustImport(t, j.cluster, next...)
 			if want := map[trueCall]int{{2000, 40001, false}: 1, {5000, 40000, true}: 1, {8000, 40002, false}: 1}; !maps.Equal(j.counted(), want) {
@@ -296,6 +296,9 @@ func TestACallThatIsTurnedDownJustAfterItsCaptureEndsHasFailed(t *testing.T) {
 func TestOverlappingExportsOfALogCountOnceThoughEachHoldsItsEndBack(t *testing.T) {
 	for seed := range uint64(3 * *seeds) {
 		j := job{t: t, r: rand.New(rand.NewPCG(seed, 0)), cluster: ingesttest.Start(t)}
+		if seed%2 == 0 {
+			j.cluster.Finalize()
+		}
 		h := firewalls(j.r)
 		if seed%3 > 0 {
 			h = oneFirewall(j.r)
@@ -336,7 +339,7 @@ func rows(seconds ...int) (text string) {
 }
 
 func TestAHeldRowThatIsOlderThanASentOneCountsWithTheNextExport(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImportWith(t, cluster, Options{More: true}, rows(10, 15, 30, 100, 20, 120))
 	if _, err := importWith(t, cluster, Options{Patience: time.Minute, SkipCovered: true}, rows(130, 120, 100, 30, 20, 15)); !errors.Is(err, errMayRepeat) {
 		t.Errorf("got %v for an export in another order", err)
@@ -348,7 +351,7 @@ func TestAHeldRowThatIsOlderThanASentOneCountsWithTheNextExport(t *testing.T) {
 }
 
 func TestTwoFilesOfOneSecondWithTheSameRowsNeedTheUsersWord(t *testing.T) {
-	cluster, text := ingesttest.Start(t), file(log(0, 2, noPort))
+	cluster, text := startCluster(t), file(log(0, 2, noPort))
 	if _, err := importWith(t, cluster, Options{Patience: time.Minute, Distinct: true}, text, text); !errors.Is(err, errMayRepeat) {
 		t.Errorf("got %v", err)
 	}
@@ -360,7 +363,7 @@ func TestTwoFilesOfOneSecondWithTheSameRowsNeedTheUsersWord(t *testing.T) {
 }
 
 func TestAnExportThatLacksHeldRowsDoesNotSettleThem(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	mustImportWith(t, cluster, Options{More: true}, rows(1, 2, 100, 110, 120))
 	for _, text := range []string{rows(2, 100, 120, 130), rows(110, 120, 130), rows(2, 100, 110)} {
 		if _, err := importWith(t, cluster, Options{Patience: time.Minute, SkipCovered: true}, text); !errors.Is(err, errMayRepeat) {

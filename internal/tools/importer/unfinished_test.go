@@ -29,7 +29,7 @@ func TestAnInterruptedImportsHoldsEndThoughItsFilesHaveGrown(t *testing.T) {
 		"among the flows":  {func(a ingesttest.Attempt) bool { return len(a.Flows) > 0 }, []string{leases, first, file(log(100, 101, withPort))}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			cluster := ingesttest.Start(t)
+			cluster := startCluster(t)
 			cluster.Inject(func(a ingesttest.Attempt) (f ingesttest.Fault) {
 				if tc.stopsAt(a) {
 					f.Refuse = api.CodeForbidden
@@ -54,7 +54,7 @@ func TestAnImportIsFinishedThoughALogOfTwoNetworksHasGrown(t *testing.T) {
 		}
 		return text
 	}
-	cluster, half := ingesttest.Start(t), ingesttest.Start(t)
+	cluster, half := startCluster(t), startCluster(t)
 	interrupt(t, cluster, leases, rows(100, 1))
 	mustImport(t, cluster, leases, rows(110, 1))
 	wantAllEnded(t, cluster, 110)
@@ -66,7 +66,7 @@ func TestAnImportIsFinishedThoughALogOfTwoNetworksHasGrown(t *testing.T) {
 }
 
 func TestAnImportIsFinishedThoughHistoryHasMovedOn(t *testing.T) {
-	cluster, text := ingesttest.Start(t), flows(20_005, 80)
+	cluster, text := startCluster(t), flows(20_005, 80)
 	cluster.Inject(func(a ingesttest.Attempt) ingesttest.Fault {
 		if len(a.Flows) > 0 {
 			return ingesttest.Fault{Refuse: api.CodeUnavailable}
@@ -85,7 +85,7 @@ func TestAnImportIsFinishedThoughHistoryHasMovedOn(t *testing.T) {
 }
 
 func TestOnlyAnImportOfItsFlowsEndsAHold(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	interrupt(t, cluster, leases, file(log(0, 100, withPort)))
 	got := mustImportWith(t, cluster, Options{}, leases, file(log(200, 300, withPort)))
 	// This one even begins with the same row. The open import covers nothing, so nothing can be skipped.
@@ -98,7 +98,7 @@ func TestOnlyAnImportOfItsFlowsEndsAHold(t *testing.T) {
 }
 
 func TestOnlyTheSameEventsOrTheSameFileEndALeaseHold(t *testing.T) {
-	cluster, path, other := ingesttest.Start(t), filepath.Join(t.TempDir(), "leases.csv"), strings.ReplaceAll(leases, "10.0.0.1", "10.0.1.0/24")
+	cluster, path, other := startCluster(t), filepath.Join(t.TempDir(), "leases.csv"), strings.ReplaceAll(leases, "10.0.0.1", "10.0.1.0/24")
 	load := func(text string) (Result, error) {
 		if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 			t.Fatal(err)
@@ -121,7 +121,7 @@ func TestOnlyTheSameEventsOrTheSameFileEndALeaseHold(t *testing.T) {
 
 func TestALogThatGrewSinceAnInterruptedImportFinishesIt(t *testing.T) {
 	for _, opts := range []Options{{Patience: time.Minute}, {Patience: time.Minute, SkipCovered: true}} {
-		cluster := ingesttest.Start(t)
+		cluster := startCluster(t)
 		if opts.SkipCovered {
 			mustImport(t, cluster, file(log(30, 50, withPort)[1:], log(30, 31, withPort)))
 		}
@@ -141,14 +141,14 @@ func TestALogThatGrewSinceAnInterruptedImportFinishesIt(t *testing.T) {
 }
 
 func TestAFileThatComesWhileAnImportSendsItsLeasesCountsOnce(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	overtake := sync.OnceFunc(func() { mustImport(t, cluster, file(log(0, 101, withPort))) })
 	mustImportWith(t, cluster, Options{OnSent: func(int) { overtake() }}, leases, file(log(0, 100, withPort)))
 	wantAllEnded(t, cluster, 101)
 }
 
 func TestALogThatGrewSinceItsImportStoppedAmongTheLeasesCountsOnceInEitherLength(t *testing.T) {
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	interrupt(t, cluster, leases, file(log(0, 100, withPort)))
 	for _, rows := range []int{101, 100} {
 		mustImport(t, cluster, leases, file(log(0, rows, withPort)))
@@ -158,7 +158,7 @@ func TestALogThatGrewSinceItsImportStoppedAmongTheLeasesCountsOnceInEitherLength
 
 func TestAnImportOfCapturesIsFinishedOnlyWithThoseCaptures(t *testing.T) {
 	a, b, c := capture(0, 100, time.Millisecond), capture(50, 150, 0), capture(20, 170, -time.Millisecond)
-	cluster := ingesttest.Start(t)
+	cluster := startCluster(t)
 	interrupt(t, cluster, leases, a, b)
 	for _, texts := range [][]string{{leases, a}, {leases, a, b, c}} {
 		got, err := importTexts(t, cluster, texts...)
@@ -171,7 +171,7 @@ func TestAnImportOfCapturesIsFinishedOnlyWithThoseCaptures(t *testing.T) {
 }
 
 func TestLeasesThatExpireAsTheirHoldIsPlacedSendNothingUntilTheyAreMended(t *testing.T) {
-	cluster, path := ingesttest.Start(t), filepath.Join(t.TempDir(), "file")
+	cluster, path := startCluster(t), filepath.Join(t.TempDir(), "file")
 	load := func(leases string) error {
 		if err := errors.Join(os.WriteFile(path, []byte(leases), 0o600), os.WriteFile(path+".flows", []byte(flows(10, 80)), 0o600)); err != nil {
 			t.Fatal(err)
@@ -217,5 +217,24 @@ func TestAbandoningAFlowHoldOfAnEarlierReleaseMarksItsWindows(t *testing.T) {
 	}
 	if got := <-gaps; len(got) != 1 || !got[0].First.Equal(hold.Progress) || got[0].Lost == 0 {
 		t.Errorf("the gaps are %+v", got)
+	}
+}
+
+func TestALogsImportIsFinishedThoughItsSavedBatchesHaveAnotherForm(t *testing.T) {
+	cluster, path := startCluster(t), filepath.Join(t.TempDir(), "log")
+	body := fmt.Sprintf(`{"source":"p","run":"r","seq":1,"requests":[{"time":%q,"src":"10.0.0.1:1","dst":"10.0.0.2:443","status":502}]}`+"\n", stamp(time.Unix(start, 0)))
+	if err := os.WriteFile(path, []byte(body), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, fault := range []ingesttest.Fault{{Save: true, Refuse: api.CodeForbidden}, {Refuse: api.CodeConflict}} {
+		cluster.Inject(func(a ingesttest.Attempt) ingesttest.Fault {
+			return map[bool]ingesttest.Fault{true: fault}[a.Seq > 0]
+		})
+		if _, err := importPaths(t, cluster, Options{Patience: time.Minute}, path); (err == nil) == fault.Save {
+			t.Fatalf("with %+v, got %v", fault, err)
+		}
+	}
+	if left := holding(cluster); len(left) > 0 {
+		t.Errorf("%q hold", left)
 	}
 }

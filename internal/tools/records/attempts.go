@@ -106,6 +106,9 @@ func (f *File) Resumes(handshakes string, first, last int64) bool {
 	return false
 }
 
+// TieDelay is how long after a window an event may still be tied to one of its calls, as its error or another view of it.
+const TieDelay = max(errorDelay, translationDelay)
+
 // A Pending call has had no answer. It has the time of its flow, and the latest at which an event may still change that.
 type Pending struct{ Began, Until int64 }
 

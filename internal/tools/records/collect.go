@@ -103,11 +103,11 @@ func (c *collector) take(p parsed) error {
 	if max(len(c.streams), len(c.reports)) > maxScopes {
 		return errTooManyScopes
 	}
-	for i, own := 0, &c.file.Own; i < len(p.hubble.packets); i++ {
-		flow := &p.hubble.packets[i].Flow
-		if own.Count, own.Last = own.Count+1, max(own.Last, flow.Time); own.Count == 1 {
-			own.First = Position{}.Sum(flow)
-		}
+	for i := range p.hubble.packets {
+		c.file.Own.add(&p.hubble.packets[i].Flow, &c.file.Own.First)
+	}
+	for i := range p.hubble.sockets {
+		c.file.Own.add(&p.hubble.sockets[i].Flow, &c.file.Own.FirstSocket)
 	}
 	c.capture.add(&p.hubble)
 	c.file.Events += len(p.events)

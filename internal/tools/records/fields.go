@@ -28,6 +28,8 @@ const (
 	fieldUndirected
 	fieldTranslated
 	fieldVerdict
+	// fieldHistory is Zeek's, with a letter for each kind of packet.
+	fieldHistory
 	fieldProtocol
 	fieldReply
 	// fieldObserver is the router or interface that saw a flow, and fieldSampling the share of packets that it looked at, or its inverse.
@@ -82,6 +84,7 @@ var fieldNames = [fieldCount][]string{
 	fieldUndirected: {"undirected"},
 	fieldTranslated: {"translated"},
 	fieldVerdict:    {"verdict", "disposition", "conn_state"},
+	fieldHistory:    {"history"},
 	fieldProtocol:   {"protocol", "proto"},
 	fieldReply:      {"is_reply", "reply"},
 	fieldObserver: {"interface_id", "exporter", "exporter_ip", "exporter_address", "exporter_name", "exporter_ipv4_address",
@@ -126,7 +129,7 @@ func (f field) cell(value string) cell {
 		return ""
 	}
 	switch f {
-	case fieldEnd, fieldEffectiveFrom, fieldPort, fieldSrcPort, fieldBackendPort, fieldFailed, fieldUndirected, fieldTranslated, fieldUntilReleased, fieldRole, fieldLocal, fieldLimit, fieldReply, fieldVerdict:
+	case fieldEnd, fieldEffectiveFrom, fieldPort, fieldSrcPort, fieldBackendPort, fieldFailed, fieldUndirected, fieldTranslated, fieldUntilReleased, fieldRole, fieldLocal, fieldLimit, fieldReply, fieldVerdict, fieldHistory:
 		if len(value) <= len("infinity") && slices.ContainsFunc(noValue, func(word string) bool { return strings.EqualFold(word, value) }) {
 			return ""
 		}

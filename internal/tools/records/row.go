@@ -135,10 +135,10 @@ func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
 	f := api.Flow{Time: at, Src: src, Dst: dst, Failed: failed}
 	kindErr := r.takeRecordKind(&f)
 	err, inBody := cmp.Or(timeErr, srcErr, dstErr, failedErr, kindErr, scopeErr, f.Check(), r.checkEnds(f)), to != &p.flows
-	switch {
+	switch shown := r.withoutOpener(f); {
 	case isICMP[strings.ToLower(string(r.cells[fieldProtocol]))]: // Its ports are a type and a code, and an error's sender calls nobody.
 		if p.icmpRows++; err == nil && !inBody {
-			apart, skipped := p.setApart(scope, r, f)
+			apart, skipped := p.setApart(scope, r, f, Release050)
 			apart.unlisted = append(apart.unlisted, skipped.Row)
 		}
 		return nil
@@ -147,13 +147,18 @@ func (p *parser) addFlow(to *scopedFlows, r *row, o origin) error {
 	// Zeek's OTH says that no opener was seen, and takes whoever spoke first. That needs the ports' support.
 	case f.Counts() && !f.Failed && portClass(f.Src.Port()) <= portClass(f.Dst.Port()) && r.saysMidstream():
 		if !inBody {
-			p.setApart(scope, r, f)
+			p.setApart(scope, r, f, Release050)
 		}
 		f.Undirected = true
 		to.add(scope, wire.FlowFrom(f))
+	case f.Counts() && shown != f:
+		if !inBody {
+			p.setApart(scope, r, f, Release060)
+		}
+		to.add(scope, wire.FlowFrom(shown))
 	case r.isReport(f) && !inBody:
 		r.take(fieldObserver)
-		apart, report := p.setApart(scope, r, f)
+		apart, report := p.setApart(scope, r, f, ThisRelease)
 		apart.reports, apart.unlisted = append(apart.reports, report), append(apart.unlisted, report.Row)
 	case r.has(fieldObserver) && f.Counts() && !inBody:
 		if p.portless == nil {
@@ -175,8 +180,8 @@ func (r *row) isReport(f api.Flow) bool {
 	return r.has(fieldObserver) && f.Src.Port() != 0 && f.Counts()
 }
 
-// setApart keeps the next row of a scope for the readings of earlier releases, and returns it with its number in the block.
-func (p *parser) setApart(scope wire.Scope, r *row, f api.Flow) (*rowsApart, report) {
+// setApart keeps the next row of a scope for the readings of the releases up to one, and returns it with its number in the block.
+func (p *parser) setApart(scope wire.Scope, r *row, f api.Flow, until Release) (*rowsApart, report) {
 	if p.apart == nil {
 		p.apart = map[wire.Scope]*rowsApart{}
 	}
@@ -190,7 +195,7 @@ func (p *parser) setApart(scope wire.Scope, r *row, f api.Flow) (*rowsApart, rep
 	if r.isReport(f) {
 		next.observer = xxhash.Sum64String(string(r.cells[fieldObserver]))
 	}
-	apart.former = append(apart.former, formerRow{next.Flow, next.observer, next.Row})
+	apart.former = append(apart.former, formerRow{next.Flow, next.observer, next.Row, until})
 	return apart, next
 }
 
@@ -217,6 +222,32 @@ func (r *row) saysMidstream() (midstream bool) {
 		return known, nil
 	})
 	return midstream
+}
+
+// withoutOpener returns what a row of Zeek's shows, if its history has neither a SYN nor the answer to one. Zeek begins a row for each
+// late FIN or reset of a connection that it has forgotten, takes the sender for the caller, and gives it the state of a handshake that failed.
+func (r *row) withoutOpener(f api.Flow) api.Flow {
+	if !r.has(fieldHistory) || !r.has(fieldVerdict) || r.from[fieldVerdict].plain != "connstate" {
+		return f
+	}
+	state := strings.ToLower(string(r.cells[fieldVerdict]))
+	tcp, named := isTCP[strings.ToLower(string(r.cells[fieldProtocol]))]
+	if strings.ContainsAny(string(r.take(fieldHistory)), "Sh") || !tcp && (named || !verdicts[state]) {
+		return f
+	}
+	if verdicts[state] {
+		r.cells[fieldVerdict] = ""
+		f.Failed, _ = r.takeFailure() // Another field may say so.
+		r.cells[fieldVerdict] = cell(state)
+	}
+	switch onlyEnds := verdicts[state] || state == "shr" || state == "rstrh"; {
+	case f.Failed:
+	case portClass(f.Src.Port()) <= portClass(f.Dst.Port()):
+		f.Undirected = true
+	case onlyEnds:
+		f.Kind = api.KindWitness
+	}
+	return f
 }
 
 // verdicts has what firewalls and Zeek call a flow's fate, and whether that is a failure.

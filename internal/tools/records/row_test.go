@@ -233,6 +233,22 @@ func TestRowsThatShowNoOpenerAreDrawnAsNoCall(t *testing.T) {
 	}
 }
 
+func TestZeeksRowsOfNoHandshakeAreNoFailedCalls(t *testing.T) {
+	const out, back = "10.0.0.4:45000,10.0.0.2:8080,", "10.0.0.2:8080,10.0.0.4:45000,"
+	for row, want := range map[string]string{
+		out + "tcp,SH,F,": "witness", out + ",SH,F,": "witness", out + "tcp,RSTOS0,R,": "witness", out + "tcp,SHR,^f,": "witness", out + "tcp,REJ,Rr,": "witness",
+		back + "tcp,SH,F,": "undirected", back + "tcp,SF,DadFf,": "undirected", out + "tcp,SF,DadFf,": "good",
+		out + "tcp,SH,SF,": "failed", out + "tcp,REJ,Sr,": "failed", out + "tcp,SH,-,": "failed", out + "tcp,SH,F,true": "failed",
+		back + "tcp,SF,hADadFf,": "good", back + "udp,SF,Dd,": "good", back + ",SF,Dd,": "good",
+	} {
+		flows, _ := contents(t, mustLoad(t, "time,src,dst,proto,conn_state,history,failed\n1714532400,"+row+"\n", Options{}))
+		f := flows[0]
+		if got := map[string]bool{"witness": f.Kind == api.KindWitness, "undirected": f.Undirected, "good": f.Counts()}; f.Failed != (want == "failed") || !f.Failed && !got[want] {
+			t.Errorf("%s gives %+v, want it %s", row, f, want)
+		}
+	}
+}
+
 func TestWhatWouldSilentlyChangeOrHideARowIsRefused(t *testing.T) {
 	const lease, flow = `"address":"10.0.0.1","workload":"w","service":"s","start":1714532400`, `"time":1714532400,"src":"10.0.0.1:1","dst":"10.0.0.2:80"`
 	const table, call = "time\tsrc\tdst\tnote\n", "1714532400\t10.0.0.1:1\t10.0.0.2:80\t"

@@ -112,14 +112,23 @@ type File struct {
 	opened map[uint32]int64
 	// former has the rows that earlier releases read otherwise.
 	former map[wire.Scope][]*extent
+	// lacksOpeners says that Release060 did so too.
+	lacksOpeners bool
 }
 
-// Packets identify a capture, however it has grown: by a hash of its first packet, and by how many packets it has at least.
+// Packets identify a capture, however it has grown: by a hash of its first packet, or else of its first socket event,
+// and by how many of both it has at least.
 type Packets struct {
-	First uint64
-	Count int
+	First, FirstSocket uint64
+	Count              int
 	// Last is the time of the latest.
 	Last int64
+}
+
+func (p *Packets) add(flow *wire.Flow, first *uint64) {
+	if p.Count, p.Last = p.Count+1, max(p.Last, flow.Time); *first == 0 {
+		*first = Position{}.Sum(flow)
+	}
 }
 
 // Missed tells of calls that a probe did not record: how many, or why it could not count them.
