@@ -14,6 +14,8 @@ const (
 	quietEach = 5 * time.Millisecond
 	// withheldAfter is the wait for credit from which a log hears of it, as a flowlog.Waiting.
 	withheldAfter = time.Second
+	// A stream has drained if it asks for no backlog's credit, and has sent nothing for drainedAfter.
+	drainedAfter = 2 * wire.LiveFor
 )
 
 // An account is a stream's credit. For each kind, answered ≤ spent ≤ granted, and granted
@@ -22,6 +24,9 @@ type account struct {
 	// These belong to the loop. Turn is that of its last place.
 	queued [flowKinds]bool
 	turn   [flowKinds]float64
+	// reached is the first flow of the last backlog's batch, if the ask's Earliest is the same as then. A client
+	// raises that only once it lacks no credit, so it would hold every window until the whole backlog was in.
+	reached int64
 
 	// The rest is guarded by the stream's mu, and only the loop writes ask and spent.
 	ask                      wire.Ask
@@ -66,6 +71,10 @@ func (s *Server) takeMessage(st *stream, frame []byte, now time.Time) bool {
 	if g.used = true; kind < flowKinds {
 		g.queues[kind].coming = max(0, g.queues[kind].coming-min(len(m.Batch), smallFrame))
 	}
+	if kind == wire.Backlog {
+		b, _ := wire.Parse(m.Batch) // The node refuses one that is malformed.
+		a.reached = min(b.Earliest, now.UnixNano())
+	}
 	st.mu.Lock()
 	if a.spent[kind] == a.granted[kind] {
 		st.mu.Unlock()
@@ -93,6 +102,9 @@ func (s *Server) takeAsk(st *stream, ask wire.Ask, now time.Time) {
 	defer st.mu.Unlock()
 	if !st.isQueued() {
 		a.since = now
+	}
+	if ask.Earliest != a.ask.Earliest {
+		a.reached = 0
 	}
 	a.ask, a.ask.Bytes = ask, max(ask.Bytes, 1)
 	if lacks := a.lacks(wire.Heartbeat); lacks > 0 {

@@ -395,3 +395,22 @@ func TestCreditThatIsSlowToComeBackDoesNotOverdrawTheRoom(t *testing.T) {
 		t.Fail()
 	}
 }
+
+// A batch that was live when its credit was asked for goes as a backlog, and the ask stays.
+func TestAStreamHoldsNoWindowBehindItsBacklogWhileOnlyThoseHaveRoom(t *testing.T) {
+	t.Parallel()
+	r := &recorder{node: node{room: flowlog.Room{Backlog: flowlog.FullRoom.Backlog}}}
+	r.ingest = func(_ []byte, done func(wire.Reply)) { done(wire.Reply{Status: api.Saved}) }
+	conn, sent := serve(t, &r.node, false, wire.CreditProtocol)(), time.Now().Add(-time.Minute)
+	_ = conn.SetDeadline(time.Now().Add(2 * time.Minute))
+	awaitCredit := func(kind wire.Kind) {
+		for total := uint64(0); total == 0; {
+			total = readNotice(t, conn).Total[kind]
+		}
+	}
+	_, _ = conn.Write(wire.Ask{Total: wire.Credits{wire.Live: 1, wire.Backlog: 1}, Earliest: sent.Add(-time.Hour).UnixNano()}.AppendFrame(nil))
+	awaitCredit(wire.Backlog)
+	_, _ = conn.Write(wire.AppendBatchFrame(nil, wire.Backlog, batchAt("probe", sent)))
+	r.await(t, "it holds only the windows from its batch on", func() bool { return r.waiting.Earliest == hop.At(sent) })
+	awaitCredit(wire.Live)
+}

@@ -20,6 +20,8 @@ type gate struct {
 	used     bool
 	servedAt time.Time
 	waiting  flowlog.Waiting
+	// onlyBacklogs says that the log last had room for those alone.
+	onlyBacklogs bool
 }
 
 // A queue is a weighted fair queue: each stream in it gets as many bytes of credit as any other,
@@ -119,7 +121,7 @@ func (s *Server) giveCredit(now time.Time) {
 			continue
 		}
 		room, elapsed := s.node.Room(log, &g.waiting), now.Sub(g.servedAt)
-		g.used, g.servedAt = false, now
+		g.used, g.servedAt, g.onlyBacklogs = false, now, room.Live <= 0 && room.Backlog > 0
 		s.serveHolders(g, room, elapsed, now)
 		for kind, bytes := range [flowKinds]int{wire.Live: room.Live, wire.Backlog: room.Backlog} {
 			s.serve(&g.queues[kind], wire.Kind(kind), bytes, elapsed, now)
@@ -136,6 +138,16 @@ func (s *Server) giveCredit(now time.Time) {
 	}
 	clear(s.touched)
 	s.touched = s.touched[:0]
+}
+
+// releaseDrained gives a stream the live credit that it asked for, if its batches have since gone as a backlog.
+// An ask can't be taken back, and its wait would hold windows open, and so keep the log taking only backlogs.
+func (s *Server) releaseDrained(p place, now time.Time) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.account.lacks(wire.Backlog) == 0 && min(now.Sub(p.since), now.Sub(p.lastBatch)) > drainedAfter {
+		s.grant(p.stream, wire.Live, now)
+	}
 }
 
 // review goes through the queues once a sweep. It keeps each stream that still waits from taking
@@ -156,15 +168,18 @@ func (s *Server) review(now time.Time) {
 	}
 	for kind := range flowKinds {
 		for _, p := range all[kind] {
+			a, g := p.account, s.gateOf(p.account.ask.Slot)
+			if g.onlyBacklogs {
+				s.releaseDrained(p, now)
+			}
 			p.notify(now)
 			p.mu.Lock()
-			a, g := p.account, s.gateOf(p.account.ask.Slot)
 			if a.queued[kind] = a.lacks(kind) > 0 && !p.closed; a.queued[kind] {
 				p.turn += g.queues[kind].share
 				g.queues[kind].places = append(g.queues[kind].places, p)
 				heap.Push(&g.queues[kind].places, nil)
 				if now.Sub(p.since) > withheldAfter && a.granted[kind] == a.spent[kind] {
-					g.waiting.Add(a.ask.Slot, hop.Time(a.ask.Earliest))
+					g.waiting.Add(a.ask.Slot, hop.Time(max(a.ask.Earliest, a.reached)))
 				}
 			}
 			p.mu.Unlock()
