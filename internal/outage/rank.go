@@ -202,6 +202,7 @@ func findCauses(outages []Ranked, byService map[string][]int, expected func(stri
 		}
 	}
 	linkOwnFaults(outages, ownFaults, link)
+	linkLookups(outages, link)
 	return causes
 }
 

@@ -16,7 +16,7 @@ import (
 )
 
 // dnsPort has a proxy's own calls, and scanned stands for the ports that were too many to keep.
-const dnsPort, scanned = 53, unfollowedPort
+const dnsPort, scanned = outage.DNSPort, unfollowedPort
 
 // Relays that fail at over maxRefusedPorts of a middlebox in one window are a scan, and one path.
 const maxRefusedPorts = 16
