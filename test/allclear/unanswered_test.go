@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/query"
 	"github.com/leasemap/leasemap/internal/testkit/slowtest"
+	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
 // Two of checkout's addresses stop answering, and a late lease gives one of them to mail.
@@ -100,6 +101,36 @@ func TestADeadBackendKeepsItsErrorsUntilAnotherHasItsAddress(t *testing.T) {
 	want := map[string]int64{"checkout": 0, "answered-before-any-lease": 1, "silent-for-a-day": 1, "released": 1, "ingress": 1, api.Unattributed: 1}
 	if !maps.Equal(got, want) || !a.IsFinal() {
 		t.Errorf("the errors are %v, want %v", got, want)
+	}
+}
+
+func TestADeadBackendKeepsItsErrorsWhenItsAddressFallsToARange(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	const web, ingress, released, reused = 0, 1, 2, 3
+	h := startLogged(t, *firstSeed, []api.Event{{Service: "web"}, {Service: "ingress", Role: api.RoleGateway}, {Service: "canary"}, {Service: "canary"}})
+	at := func(i int) netip.AddrPort { return netip.AddrPortFrom(address(i), 80) }
+	start := h.Now()
+	h.send(api.Event{Kind: api.Acquire, Time: start, Prefix: netip.MustParsePrefix("10.0.0.0/16"), Workload: "office", Service: "office"}, 0)
+	h.Run(15 * time.Second)
+	for _, dead := range []int{released, reused} {
+		h.send(api.Event{Kind: api.Release, Time: h.Now(), Address: address(dead), Workload: fmt.Sprint(dead, start.UnixNano())}, 20*time.Second)
+	}
+	h.Run(5 * time.Second)
+	h.lease(reused, api.Event{Service: "mail"}, 20*time.Second)
+	h.Run(5 * time.Second)
+	for _, dead := range []int{released, reused} {
+		h.logLine(api.Request{Src: at(web), Dst: at(ingress), Backend: at(dead), Upstream: fmt.Sprint("shop", dead), Status: 502, SilentSeconds: 15})
+	}
+	h.Run(4 * time.Minute)
+
+	all, got := query.Filter{Range: query.Range{From: start, To: start.Add(time.Minute)}}, map[string]int64{}
+	edges := h.edges(all)
+	for _, e := range edges.Edges {
+		got[e.Callee] += e.Errors
+	}
+	diff := h.truth.Result().Sum(all.From, all.To).Diff(recompute.FromAnswers(api.HopsAnswer{}, *edges))
+	if want := map[string]int64{"canary": 1, "ingress": 1}; !maps.Equal(got, want) || len(diff) > 0 {
+		t.Errorf("the errors are %v, want %v, and recomputing gives %q", got, want, diff)
 	}
 }
 

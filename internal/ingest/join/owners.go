@@ -66,6 +66,8 @@ type owners struct {
 	// former has the owners of some addresses that failed flows went to, from some time on.
 	former      map[formerKey][]lease.Span
 	formerSpans int
+	// ownSpans has the leases of some silent backends that have had two owners, until the next seek.
+	ownSpans map[ownKey][]lease.Span
 	// givenUp, unless nil, says which ends are nobody's.
 	givenUp *doubter
 	// err is the first failure to read the lease table since the last seek. Nothing is
@@ -88,7 +90,7 @@ type leasedRange struct {
 
 // seek makes the positions from oldest to v usable.
 func (o *owners) seek(oldest, v lease.Position) {
-	o.err = nil
+	o.err, o.ownSpans = nil, nil
 	head := max(v, o.log.head)
 	if o.table == nil || o.isWorn() || o.log.end > maxSerial || oldest < o.log.base {
 		o.load(oldest, head, spareAddresses)

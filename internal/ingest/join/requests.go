@@ -243,7 +243,7 @@ func (o *owners) resolveThrough(found *parties, spare []flow, requests []request
 // ownerOfEnd returns who owned an end that has been looked up all through a request, or nobody. A backend that did not answer
 // belongs to whoever had it when it last did, unless no upstream shows that the same one was meant.
 //
-// Invariant: only a second owner is a change of hands. A time with no owner, or too long ago to check, is no evidence of one.
+// Invariant: only a second owner is a change of hands. A time with no owner, or too long ago to check, is no evidence of one. Nor is a range's.
 func (o *owners) ownerOfEnd(w endWord, wide wideAddresses, r *request, e int, v version) hop.Party {
 	if e != callee || r.silence == 0 {
 		return o.soleOwner(w, wide, r.from, r.last, v)
@@ -253,14 +253,19 @@ func (o *owners) ownerOfEnd(w endWord, wide wideAddresses, r *request, e int, v 
 		since = r.last.Add(-api.MaxRequestSpan)
 	}
 	answerer, same := o.owner(w, wide, max(0, since), v)
+	meant := answerer != 0 && r.silence != forgotten && r.upstream != 0
 	for only := answerer; same.Until <= r.last; {
 		var next hop.Party
 		next, same = o.owner(w, wide, same.Until, v)
-		if only = cmp.Or(only, next); next != 0 && next != only {
-			return changedHands
+		if only = cmp.Or(only, next); next == 0 || next == only {
+			continue
 		}
+		if meant && o.fellToRange(w, wide, answerer, max(0, since), r.last, v) {
+			return answerer
+		}
+		return changedHands
 	}
-	if answerer == 0 || r.silence == forgotten || r.upstream == 0 {
+	if !meant {
 		return o.soleOwner(w, wide, r.from, r.last, v)
 	}
 	return answerer

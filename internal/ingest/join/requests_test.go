@@ -109,7 +109,14 @@ func (m *model) backendOf(scope api.Scope, r wire.Request) (_ hop.Party, changed
 		}
 	}
 	if first == 0 || !knownThen || r.Upstream == 0 {
-		first = plain
+		return plain, len(seen) > 2
+	}
+	own := m.byAddress[a]
+	if m.holder(a, v, since).Party == first { // Then no range's time counts.
+		seen = map[hop.Party]bool{0: true, first: true}
+		for _, e := range own[firstAfter(own, since):firstAfter(own, until-1)] {
+			seen[m.holder(a, v, e.From).Party] = true
+		}
 	}
 	return first, len(seen) > 2
 }

@@ -20,7 +20,7 @@ import (
 //  4. It is an error if its status is 500 or more, or it had no reply.
 //  5. A request whose backend was silent has no backend if that has had two owners since it last answered, as far as that
 //     span reaches. Otherwise the backend belongs to its owner at that answer, if it had one, the span reaches it,
-//     and the request names an upstream.
+//     and the request names an upstream. If that owner had a lease of the address itself, no range is a second one.
 //  6. A stalled connection is a failed witness if both its ends have an owner, and otherwise nothing.
 
 const logged recordKind = "request"
@@ -62,7 +62,8 @@ func (m *Map) countRequest(hops tally, scope api.Scope, r api.Request) {
 		} else if r.Upstream != "" {
 			answerer = m.owner(scope, r.Backend.Addr(), since)
 		}
-		if owners := m.ownersThrough(scope, r.Backend.Addr(), since, last); len(slices.DeleteFunc(owners, func(p party) bool { return p == nobody })) > 1 {
+		owners := m.ownersThrough(scope, r.Backend.Addr(), since, last, answerer != nobody && m.hasOwnLease(scope, r.Backend.Addr(), since))
+		if len(slices.DeleteFunc(owners, func(p party) bool { return p == nobody })) > 1 {
 			r.Backend = netip.AddrPort{}
 		}
 	}
@@ -90,27 +91,33 @@ func (m *Map) countRequest(hops tally, scope api.Scope, r api.Request) {
 
 // soleOwner returns who owned an address all through [from, last], or nobody.
 func (m *Map) soleOwner(scope api.Scope, address netip.Addr, from, last time.Time) party {
-	if owners := m.ownersThrough(scope, address, from, last); len(owners) == 1 {
+	if owners := m.ownersThrough(scope, address, from, last, false); len(owners) == 1 {
 		return owners[0]
 	}
 	return nobody
 }
 
-// ownersThrough returns each owner that an address had in [from, last], with nobody as one.
-func (m *Map) ownersThrough(scope api.Scope, address netip.Addr, from, last time.Time) []party {
+// ownersThrough returns each owner that an address had in [from, last], with nobody as one. With own, only its own leases count after from.
+func (m *Map) ownersThrough(scope api.Scope, address netip.Addr, from, last time.Time, own bool) []party {
 	owners, network := []party{m.owner(scope, address, from)}, placeOf(scope, netip.PrefixFrom(address, address.BitLen())).network
 	for _, bits := range m.prefixLengths {
 		prefix, _ := address.Unmap().Prefix(bits)
 		if h := m.leases[place{network, prefix}]; h != nil {
 			first, _ := slices.BinarySearch(h.instants, from.UnixNano())
 			for rest := h.instants[first:]; len(rest) > 0 && rest[0] <= last.UnixNano(); rest = rest[1:] {
-				if owner := m.owner(scope, address, time.Unix(0, rest[0])); !slices.Contains(owners, owner) {
+				at := time.Unix(0, rest[0])
+				if owner := m.owner(scope, address, at); !slices.Contains(owners, owner) && (!own || m.hasOwnLease(scope, address, at)) {
 					owners = append(owners, owner)
 				}
 			}
 		}
 	}
 	return owners
+}
+
+func (m *Map) hasOwnLease(scope api.Scope, address netip.Addr, at time.Time) bool {
+	h := m.leases[placeOf(scope, netip.PrefixFrom(address.Unmap(), address.Unmap().BitLen()))]
+	return h != nil && len(h.claimsAt(at.UnixNano())) > 0
 }
 
 // A LoggedCall is an edge or a relay that requests show.
