@@ -120,7 +120,7 @@ nginx 1.22 was run with backends that closed, reset and stalled after a good sta
 | `$sent_http_connection` | `close` in all, but also for the whole replies |
 | **The error log** | A line just before the access log's in all twelve, and none for a client that left |
 
-So the reader pairs those lines, by connection or else by client, and by backend. An error's time has no zone, so it can't be a request by itself.
+So the printed format has both lengths, and a reply that is shorter than it stated is an error. For the rest the reader pairs those lines, by connection or else by client, and by backend. An error's time has no zone, so it can't be a request by itself.
 
 A container runtime may write the error after the request. An error that no later request takes now fails the last one of its connection, or else of its client and backend, that ended no earlier, by the minutes and seconds that all zones share.
 If that has been sent, its windows get `flows_lost`. A record that only adds an error was not built: if the request's own batch were late or refused, a row would have more errors than requests.
@@ -180,7 +180,7 @@ Hints and samples use flows only.
 
 | Proxy | Also an error | No error |
 |---|---|---|
-| nginx | A reply that broke off at the backend. Only the error log shows that, and it is read only [beside the access log of a container](bugs/couriers-4.md) | A request that `limit_req` or `limit_conn` turned away, or whose protocol nginx lacks |
+| nginx | A reply that broke off at the backend. If it states no length, only the error log shows that, and it is read only [beside the access log of a container](bugs/couriers-4.md) | A request that `limit_req` or `limit_conn` turned away, or whose protocol nginx lacks |
 | HAProxy | A reply that broke off at the server's end, such as 200 with `SD` or `sD` | A request that was tarpitted, dropped or denied, that no backend takes, or that its client never finished |
 | Traefik | | A WebSocket, which it logs with status 0 |
 | Envoy, Istio | A good status with a flag for a failure, such as `UH`, `UF`, `UT` or `UC`. That is how a failed gRPC call is logged | A request that was rate-limited (`RL`) |

@@ -8,6 +8,8 @@
 
 **Fix.** An error that was cut off goes by its connection. A failed read at the level `error` is a break that [only warns](ledges-5.md), since a client's own is at `info`.
 
-**What stays.** The default format of ingress-nginx has no connection, so there an error that was cut off is still missed. Going by the client alone would fail other backends' requests. The error log is read [only in a container](couriers-4.md).
+The default format of ingress-nginx has no connection, so there it goes by its client and the first kilobyte of its request line. The client alone would fail other backends' requests.
+
+**What stays.** The error log is read [only in a container](couriers-4.md).
 
 **Test.** `TestNginxBlamesTheServerThatMadeTheStatus`.

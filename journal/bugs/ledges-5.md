@@ -8,6 +8,8 @@
 
 **Fix.** The answer claims neither: a failed read makes the request interrupted, which warns. An early close and a timeout are still errors.
 
-**Cost.** A backend that breaks its replies off only by resets does not page. In 0.6.0 it did not even warn. `$request_completion` might tell the two apart; it was not tried, and ingress-nginx's default format lacks it.
+The printed format now has the reply's stated and received lengths, which tell the two apart. `$request_completion` alone does not: it is `OK` for both.
+
+**What stays.** If replies are chunked, or the format lacks those lengths, a backend that breaks them off only by resets does not page. In 0.6.0 it did not even warn.
 
 **Tests.** `TestNginxBlamesTheServerThatMadeTheStatus` and `TestAResetThatIsToldAfterItsRequestIsNoError`.

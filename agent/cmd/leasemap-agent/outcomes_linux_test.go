@@ -40,6 +40,12 @@ func serveCheckout(w http.ResponseWriter, r *http.Request) {
 			<-r.Context().Done()
 		}
 		panic(http.ErrAbortHandler)
+	case "/short", "/parts":
+		w.Header().Set("Content-Length", "9")
+		_, _ = io.WriteString(w, "half")
+		if _ = http.NewResponseController(w).Flush(); strings.HasSuffix(r.URL.Path, "/parts") {
+			<-r.Context().Done()
+		}
 	case "/stall":
 		raw("HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\nhalf")
 	}
@@ -62,6 +68,8 @@ func TestRealProxiesLinesHaveTheRightOutcomeAndBackend(t *testing.T) {
 			[][2]string{{"/paged/", good}, {"/paged/broken", failed}, {"/limited", good}, {"/limited", turnedAway}, {"/dead", "dead failed"},
 				{"/checkout/dies", failed}, {"/unbuffered/dies", failed}, {"/unbuffered/leaves", good}, {"/checkout/", good},
 				{"/checkout/accel", "pages after checkout"}, {"/sorry", "dead failed"}, {"/unbound", own}}},
+		{"nginx", `location /unbuffered { proxy_pass http://CHECKOUT; proxy_buffering off; }`,
+			[][2]string{{"/checkout/short", failed}, {"/unbuffered/short", failed}, {"/unbuffered/parts", good}, {"/checkout/", good}}},
 		{"haproxy", "timeout tarpit 1ms\nhttp-request tarpit if { path /tarpit }\nhttp-request deny deny_status 503 if { path /limited }\n" +
 			"http-request silent-drop if { path /dropped }\nhttp-request return status 503 if { path /closed }\nuse_backend empty if { path /empty }\n" +
 			"use_backend impatient if { path /stall }\nbackend empty\nbackend impatient\ntimeout server 1s\nserver a CHECKOUT",
@@ -95,10 +103,10 @@ func TestRealProxiesLinesHaveTheRightOutcomeAndBackend(t *testing.T) {
 // nginx's error log has the path of a missing file as it is, line feeds and all.
 func TestAClientCannotWriteInTheLogOfThePrintedConfiguration(t *testing.T) {
 	t.Parallel()
-	g := newIngress(t, "nginx", 10)
+	g := newIngress(t, "nginx", 11)
 	g.start(t, true)
-	client := netip.AddrFrom4([4]byte{127, 10, 0, 11})
-	g.call(t, client, "/"+url.PathEscape(fmt.Sprintf("\nleasemap=\"1799496001.100 0 %s 127.10.0.2 80 500 pool %s | 500 | - - - -\"\n", client, g.checkout)))
+	client := netip.AddrFrom4([4]byte{127, 11, 0, 11})
+	g.call(t, client, "/"+url.PathEscape(fmt.Sprintf("\nleasemap=\"1799496001.100 0 %s 127.11.0.2 80 500 pool %s | 500 | - - - -\"\n", client, g.checkout)))
 	rig.Eventually(t, func() error {
 		got, text := g.outcomes(t, client)
 		return rig.Unless(fmt.Sprint(got) == "[ingress]", "got %q from\n%s", got, text)
@@ -119,7 +127,7 @@ func (g ingress) call(t *testing.T, from netip.Addr, path string) {
 		return
 	}
 	reply, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	if strings.HasSuffix(path, "/leaves") || strings.HasSuffix(path, "/dies") && err != nil { // A buffered status may never be sent.
+	if strings.HasSuffix(path, "/leaves") || strings.HasSuffix(path, "/parts") || (strings.HasSuffix(path, "/dies") || strings.HasSuffix(path, "/short")) && err != nil { // A buffered status may never be sent.
 		return
 	}
 	rig.Check(t, err)

@@ -99,6 +99,9 @@ type entry struct {
 	earlier  []group
 	// connection is nginx's number for the client's, with a star before it.
 	connection string
+	// long is from [hashOfLong], and whole says that the reply had the length that its backend stated.
+	long  uint64
+	whole bool
 	// forwarded is the client that nginx took from a header, if the line has that too.
 	forwarded netip.Addr
 }

@@ -34,6 +34,8 @@ type replyBreak struct {
 	Connection string         `json:"connection"`
 	Client     netip.Addr     `json:"client"`
 	Backend    netip.AddrPort `json:"backend"`
+	// Long is from [hashOfLong], if its backend was cut off.
+	Long uint64 `json:"long,omitempty"`
 	// Late says that its connection's request may have been read already.
 	Late bool `json:"late,omitempty"`
 	// Unsure says that a read failed, as it also may after a whole reply.
@@ -44,12 +46,21 @@ type replyBreak struct {
 	earlier int
 }
 
-// mayBeOf reports whether it may be of a request to a backend. Only its connection can stand in for that.
-func (b *replyBreak) mayBeOf(backend netip.AddrPort, sameConnection bool) bool {
+// mayBeOf reports whether it may be of a request to a backend. Only its connection or its request line can stand in for that.
+func (b *replyBreak) mayBeOf(backend netip.AddrPort, sameConnection bool, long uint64) bool {
 	if b.Backend.IsValid() {
 		return b.Backend == backend
 	}
-	return sameConnection && backend.IsValid()
+	return (sameConnection || long != 0 && long == b.Long) && backend.IsValid()
+}
+
+// hashOfLong returns that of the start of a request line that may have an error cut off, and otherwise 0.
+func hashOfLong(request string) uint64 {
+	const kept = 1024
+	if len(request) < kept {
+		return 0
+	}
+	return xxhash.Sum64String(request[:kept])
 }
 
 func (e *entry) clientInErrors() netip.Addr { return cmp.Or(e.forwarded, e.client.Addr()) }
@@ -57,6 +68,7 @@ func (e *entry) clientInErrors() netip.Addr { return cmp.Or(e.forwarded, e.clien
 // A served is what is kept of a request. Its connection is 0 if its line names none.
 type served struct {
 	connection uint64
+	long       uint64
 	client     netip.Addr
 	backend    netip.AddrPort
 	end        time.Time
@@ -87,12 +99,15 @@ func (p *Parser) noteBreak(line string) bool {
 		if i := slices.IndexFunc(p.served, func(s served) bool { return s.connection == connection }); i >= 0 {
 			b.Client, b.Late = p.served[i].client, true // The error's own client may be a forwarded one.
 		}
+		if _, request, _ := strings.Cut(line, `, request: "`); !ok {
+			b.Long = hashOfLong(request)
+		}
 		at, _ := time.Parse("2006/01/02 15:04:05", line[:len("2006/01/02 15:04:05")])
 		for i := len(p.served) - 1; i >= 0 && b.earlier == 0; i-- {
 			s := &p.served[i]
 			endedSince := (s.end.Sub(at)%zoneStep+zoneStep)%zoneStep <= breakLasts
 			taken := func(other replyBreak) bool { return other.earlier == s.number }
-			if b.mayBeOf(s.backend, s.connection == connection) && s.client == b.Client && endedSince && (s.connection == 0 || s.connection == connection) && !slices.ContainsFunc(p.Breaks, taken) {
+			if b.mayBeOf(s.backend, s.connection == connection, s.long) && s.client == b.Client && endedSince && (s.connection == 0 || s.connection == connection) && !slices.ContainsFunc(p.Breaks, taken) {
 				b.earlier = s.number
 			}
 		}
@@ -113,9 +128,9 @@ func (p *Parser) takeBreak(e *entry) {
 		}
 		switch over := e.end.After(b.Until); {
 		case over && b.earlier == 0:
-		case !over && !found && b.mayBeOf(e.backend, b.Connection == e.connection) && (b.Connection == e.connection || (e.connection == "" || b.Late && b.earlier == 0 && good) && b.Client == e.clientInErrors()):
+		case !over && !found && b.mayBeOf(e.backend, b.Connection == e.connection, e.long) && (b.Connection == e.connection || (e.connection == "" || b.Late && b.earlier == 0 && good) && b.Client == e.clientInErrors()):
 			if found = true; b.Unsure {
-				e.interrupted = good
+				e.interrupted = good && !e.whole
 			} else {
 				e.status = broken(e.status)
 			}
@@ -131,7 +146,7 @@ func (p *Parser) noteServed(e *entry, wrapped bool) {
 	if p.returned += 1 + len(p.Earlier); p.Format != "nginx" || !wrapped && e.connection == "" {
 		return
 	}
-	s := served{client: e.clientInErrors(), backend: e.backend, end: e.end}
+	s := served{client: e.clientInErrors(), backend: e.backend, end: e.end, long: e.long}
 	if e.connection != "" {
 		s.connection = xxhash.Sum64String(e.connection)
 	}

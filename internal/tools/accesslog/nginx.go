@@ -10,7 +10,7 @@ import (
 )
 
 const nginxRemedy = `Add these lines to nginx's http block, and follow that file. A server or location with an access_log of its own needs the second too:
-log_format leasemap 'leasemap="$msec $request_time $realip_remote_addr $server_addr $server_port $status $proxy_host $upstream_addr | $upstream_status | $limit_req_status $limit_conn_status $upstream_http_grpc_status $upstream_trailer_grpc_status *$connection"';
+log_format leasemap 'leasemap="$msec $request_time $realip_remote_addr $server_addr $server_port $status $proxy_host $upstream_addr | $upstream_status | $limit_req_status $limit_conn_status $upstream_http_grpc_status $upstream_trailer_grpc_status *$connection ~$request_method/$request_completion/$body_bytes_sent/$upstream_http_content_length/$upstream_response_length"';
 access_log /var/log/nginx/leasemap.log leasemap;`
 
 const timeLocal = "02/Jan/2006:15:04:05 -0700"
@@ -52,10 +52,30 @@ func (p *Parser) nginxText(line string) (entry, error) {
 	servers, rest, _ := strings.Cut(f[7], " | ")
 	statuses, marks, _ := strings.Cut(rest, " | ")
 	e.takeAttempts(servers, statuses)
+	marks, lengths, _ := strings.Cut(marks, " ~")
+	e.takeLengths(lengths)
 	for mark := range strings.SplitSeq(marks, " ") {
 		e.takeMark(mark)
 	}
 	return fromNetwork(e, r.err)
+}
+
+// takeLengths compares what a backend sent with the length that it had stated. nginx does not read all of it for a client that has left, or after X-Accel-Redirect.
+func (e *entry) takeLengths(text string) {
+	var f [5]string
+	for i := range f {
+		f[i], text, _ = strings.Cut(text, "/")
+	}
+	_, f[4] = cutLast(f[4], " ")
+	hasBody := f[0] != http.MethodHead && (e.status == http.StatusOK || e.status == http.StatusPartialContent) && e.status == e.attempts.status()
+	if !hasBody || f[1] != "OK" || !isDigits(f[3]) {
+		return
+	}
+	var r reader
+	sent, stated, received := r.number(f[2]), r.number(f[3]), r.number(f[4])
+	if e.whole = r.err == nil && received >= stated; r.err == nil && !e.whole && (received > 0 || sent == 0) {
+		e.status = noReply
+	}
 }
 
 // takeMark takes the verdict of limit_req or limit_conn, a gRPC status, or the connection.
@@ -127,6 +147,7 @@ func (p *Parser) ingressNginx(line string) (entry, error) {
 		statuses = ""
 	}
 	e.takeAttempts(servers, statuses)
+	e.long = hashOfLong(quoted[1])
 	e.end, e.precision = p.wholeSecond(&r, timeLocal, stamp)
 	return fromNetwork(e, r.err)
 }

@@ -88,6 +88,7 @@ func TestNginxBlamesTheServerThatMadeTheStatus(t *testing.T) {
 	}
 	died, whole := broke("error", "upstream prematurely closed connection"), ingress(200, checkout, "10.1.0.21:9000", "200")
 	onNine := marked("200 pool 10.1.0.21:9000 | 200 | - - - - *9")
+	measured := func(lengths string) string { return strings.Replace(onNine, "*9", "*9 ~"+lengths, 1) }
 	reset := strings.Replace(broke("error", "recv() failed (104: Connection reset by peer)"), "reading upstream", "sending to client", 1)
 	cutBefore := func(text string) string {
 		kept, _, _ := strings.Cut(died, text)
@@ -108,6 +109,16 @@ func TestNginxBlamesTheServerThatMadeTheStatus(t *testing.T) {
 		when("a break that is cut short", "web > ingress > checkout failed for pool", cutBefore("upstream: "), onNine),
 		when("a break that is cut in its backend", "web > ingress > checkout failed for pool", cutBefore("1:9000"), onNine),
 		when("a break that is cut short, on another connection", "web > ingress > checkout", cutBefore("upstream: "), strings.Replace(onNine, "*9", "*4", 1)),
+		when("a break that is cut short, with no connection", "web > ingress > checkout failed for "+checkout, cutBefore("upstream: "), strings.Replace(whole, "/pay", "/pay"+strings.Repeat("a", 1900), 1)),
+		when("a break that is cut short, of another request", "web > ingress > checkout", cutBefore("upstream: "), strings.Replace(whole, "/pay", "/pay"+strings.Repeat("b", 1900), 1)),
+		when("a reply that is too short", "web > ingress > checkout failed for pool", measured("GET/OK/4/9/4")),
+		when("a reply that is only a header", "web > ingress > checkout failed for pool", measured("GET/OK/0/9/0")),
+		when("a reply that a reset cuts short", "web > ingress > checkout failed for pool", reset, measured("GET/OK/4/9/4")),
+		when("a whole reply and a reset", "web > ingress > checkout", reset, measured("GET/OK/4/4/0, 4")),
+		when("a reply of no stated length and a reset", "web > ingress > checkout interrupted", reset, measured("GET/OK/4/-/4")),
+		when("a client that left a download", "web > ingress > checkout", measured("GET//4/9/4")),
+		when("a reply to HEAD", "web > ingress > checkout", measured("HEAD/OK/0/9/0")),
+		when("a redirect to a file", "web > ingress > checkout", measured("GET/OK/5/9/0")),
 		when("a short error with no backend", "web > ingress > checkout", strings.Split(died, ", upstream: ")[0], onNine),
 		when("a reset while the client is behind", "web > ingress > checkout interrupted", reset, onNine),
 		when("a reset while it reads", "web > ingress > checkout interrupted", broke("error", "readv() failed (104: Connection reset by peer)"), onNine),
