@@ -61,3 +61,33 @@ Doing so for every file was rejected: a write sets the time before the size, and
 
 A killed run may have sent records that are later than the progress of the next, which trails by `--delay`. The cluster then can't tell that it is the earlier one, and awaits it. So the checkpoint keeps the newest record's time, and a run that ends states progress past it.
 The trace agent also ends without its wait for retries. That alone was the first guess, and left the bug after any span.
+
+## Proof, and no guesses
+
+Testers then found 15 ways to lose or double lines in silence (tails-3, -8 to -15, -19 to -24). The model above had missed them, since it took any loss to excuse all others,
+had no clock, and gave every file a start of its own. Three guesses were behind most of them.
+
+| Guess | Wrong when | Rule now |
+|---|---|---|
+| A file with the same first kilobyte is the same text | It begins with zeros or a banner, or a power cut took its end | A cursor goes on only in a file that has its last line in its place. A copy is a file whose last line the original has. Two that differ later share just their common lines |
+| A file with no cursor is new, unless its time is old | It was unpacked, edited or added to the command line | A cursor is kept until progress has passed its latest line. So a text whose first request is older than progress, or that begins as a lost one did, is old. It is read from its start with a *floor*: its lines count only from the first that is later than any that may have counted. If one of those left out is later than progress, that is a loss |
+| Nothing came and went between two scans | The reader was stopped or stalled | After over 2 s, a change to a listed directory or a link is a loss. So is one to a log's directory, unless the files that were being written are still there |
+
+| Option | Outcome |
+|---|---|
+| Keep finished files' heads for an hour, in place of the floor | Not built. The kubelet can rotate 360 times in an hour, and every step has every cursor |
+| Go on at the old offset after a power cut, with a notice | Not built. With the floor, all 1,000 requests of tails-9 count, and not 750 |
+| Look for unknown compressed generations | Not built. Their names and times differ by rotator, and one that deletes leaves none. That the oldest goes first holds for all |
+| Close a copy, and open it again at each scan | Failed in the model: a log that has only its banner so far looks like a copy, and was then rotated away unread. It is now held open |
+| Give a lost cursor to any file that has its last line | Failed in the model: a banner is no proof, and one log's cursor read another's history. The shared text must have a request |
+| Take an inode and a banner for the same file | Failed in the model on ext4, which reuses inodes, and never on tmpfs |
+| A floor only for equal heads | Failed in the model: a power cut inside the first kilobyte leaves only the first line in common |
+
+`TestEachLineCountsOnceOrItsTimeHasANotice` plays three sites on a clock of its own, and dates each notice as the cluster does. Even seeds have no fault, and may have no notice.
+79 of its 100 seeds fail on release 0.6.0. 4,000 passed on ext4.
+
+**Costs.** A text with a floor is parsed from its start, at about 700,000 lines a second. A restart of over 2 s gets a notice if a listed directory changed, as `/var/log/pods` does in the reader's own rollout.
+A deleted file stays open 2 s longer. `BenchmarkFollow` took 1.43 and 1.52 µs a line, against 1.27 and 1.51 before, on a busy machine.
+
+**What can't be seen.** Each has the same files and times as a history with no loss: a file that comes and goes within 2 s; a new file that is copied and truncated before the first look at it,
+which is as two renamings; and lines that a power cut took after the last look, if it took none from before.

@@ -140,6 +140,11 @@ func Restamp(batch []byte, completeBefore, clock int64) {
 	binary.LittleEndian.PutUint64(batch[clockAt:], uint64(clock))
 }
 
+// SetLost replaces a batch's Lost in place. That is no part of its content either.
+func SetLost(batch []byte, lost uint64) {
+	binary.LittleEndian.PutUint32(batch[lostAt:], uint32(min(lost, math.MaxUint32)))
+}
+
 // SetClockSlow sets a batch's ClockSlow in place. That is no part of its content either.
 func SetClockSlow(batch []byte) {
 	if _, err := Parse(batch); err == nil {

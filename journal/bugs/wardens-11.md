@@ -6,8 +6,7 @@
 
 **Cause.** A batch of version 4 got a refusal that senders take for final, though finalizing again would have made it good.
 
-**Fix.** It gets `overloaded`, with the advice to finalize, and so is kept. Sending it again in version 3 was rejected: if it had been saved, its checksum would differ.
+**Fix.** It gets `overloaded`, with the advice to finalize, and so is kept. That alone left the reader waiting until the restored cluster was finalized.
+So while such a batch waits, the spool asks for the cluster's version, and sends it in version 3 if that is 8. This was first rejected, since a saved batch would then get a conflict. But the spool takes a conflict for saved.
 
-**Left.** That reader sends nothing more until the restored cluster is finalized, so the tester's script still fails. With that step added, all 100 lines count.
-
-**Test.** `TestWhatReleasesStored/0.6.0/regions` in `test/upgrade`.
+**Test.** `TestWhatReleasesStored/0.6.0/regions` in `test/upgrade`, and `TestAClusterThatIsNoLongerFinalizedGetsBatchesInTheOlderVersion` in `agent/internal/spool`.

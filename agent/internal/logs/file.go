@@ -13,7 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/tools/accesslog"
 )
 
-// headBytes is how much of a file's start identifies it. Any line has a time, so two files differ within that.
+// headBytes is how much of a file's start, and of its last line, a cursor keeps. Two files may begin alike, so only the second is proof.
 const headBytes = 1024
 
 // errTruncated says that a file must be scanned again before it is read.
@@ -41,13 +41,17 @@ type cursor struct {
 	Modified int64 `json:"modified,omitempty"`
 	// Sum is the CRC of its text at that time, or 0. It tells a file that was touched from one that was written to.
 	Sum uint32 `json:"sum,omitempty"`
+	// No request before Offset is later than Latest. Floor is set in a text that may have been read before: its
+	// requests are left out until one is later than that.
+	Latest int64 `json:"latest,omitempty"`
+	Floor  int64 `json:"floor,omitempty"`
 	accesslog.Memory
 }
 
 // A file is one generation of a log. It has no handle while it is being looked for, as after a restart.
 type file struct {
 	cursor
-	// log is the path at which it was written, and live says that it is still there.
+	// log is the path at which it was written, or empty if that is no longer followed. Live says that it is still there.
 	log    string
 	live   bool
 	device uint64
@@ -55,8 +59,12 @@ type file struct {
 	grew   time.Time
 	// unread says that the file may have whole lines past the cursor.
 	unread bool
-	// sought says that one scan has looked for the file in vain.
-	sought bool
+	// deleted says that it had no name at the last refresh, wasLive that it was live at the scan before, and resumed that its cursor was another's.
+	deleted, wasLive, resumed bool
+	// distinct says that it is known to have a request. Until then a restart can't tell it from a successor with its inode.
+	distinct bool
+	// sought counts the scans that have looked for the file in vain.
+	sought int
 }
 
 // openFile returns a regular file with a cursor at its start.
@@ -110,13 +118,14 @@ func (f *file) refresh() (intact bool, err error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return false, err
 	}
-	if info.Size() < f.Size {
+	tail := f.Tail
+	if info.Size() > f.Size {
+		tail = f.lineBefore(info.Size()) // It is read before the old one is checked, so that both are of one text.
+	}
+	if info.Size() < f.Size || f.Size > 0 && !f.hasTailOf(f) {
 		return false, nil
 	}
-	if !bytes.HasPrefix(head[:n], f.Head) {
-		if !f.hasTailOf(f) {
-			return false, nil
-		}
+	if f.deleted = info.Sys().(*syscall.Stat_t).Nlink == 0; !bytes.HasPrefix(head[:n], f.Head) {
 		f.Head, f.Overwritten = nil, info.Size() // The rest is the old text, which must not be read again.
 	}
 	if n < headBytes {
@@ -130,8 +139,7 @@ func (f *file) refresh() (intact bool, err error) {
 	}
 	if info.Size() > f.Size {
 		f.Modified, f.Sum = 0, 0
-		f.Size, f.grew, f.Finished, f.unread = info.Size(), time.Now(), false, true
-		f.Tail = f.lineBefore(f.Size)
+		f.Size, f.Tail, f.grew, f.Finished, f.unread = info.Size(), tail, time.Now(), false, true
 	}
 	return true, nil
 }
@@ -181,9 +189,32 @@ func (f *file) hasTailOf(earlier *file) bool {
 	return err == nil && len(text) > 0 && bytes.Equal(text, earlier.Tail)
 }
 
-func (f *file) isDeleted() bool {
-	info, err := f.handle.Stat()
-	return err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0
+// continues reports whether f is proven to have the text that an earlier cursor has read. One of release 0.6.0 has only its head for that.
+func (f *file) continues(earlier *file) bool {
+	if earlier.Size == 0 {
+		return f.sharesStart(earlier) && f.Size >= earlier.Offset
+	}
+	return len(earlier.Head) > 0 && f.Size >= earlier.Size && f.hasTailOf(earlier)
+}
+
+// sharedLines returns the length of the whole lines with which two open files both begin.
+func (f *file) sharedLines(other *file) (shared int64) {
+	const piece = 64 << 10
+	ours, theirs := make([]byte, piece), make([]byte, piece)
+	for at := int64(0); ; at += piece {
+		n, _ := f.handle.ReadAt(ours[:min(piece, f.Size-at)], at) // Reading the log reports any failure.
+		m, _ := other.handle.ReadAt(theirs, at)
+		same := 0
+		for same < min(n, m) && ours[same] == theirs[same] {
+			same++
+		}
+		if i := bytes.LastIndexByte(ours[:same], '\n'); i >= 0 {
+			shared = at + int64(i) + 1
+		}
+		if same < piece {
+			return shared
+		}
+	}
 }
 
 // sharesStart reports whether two files begin alike, as a file and a copy of it do.
@@ -192,20 +223,31 @@ func (f *file) sharesStart(other *file) bool {
 	return n > 0 && bytes.Equal(f.Head[:n], other.Head[:n])
 }
 
+// mayOverlap reports whether two files begin with the same line, or with the same part of a long one.
+func (f *file) mayOverlap(other *file) bool {
+	first := f.Head[:bytes.IndexByte(f.Head, '\n')+1]
+	return f.sharesStart(other) || len(first) > 0 && bytes.HasPrefix(other.Head, first)
+}
+
 // resume has f go on where an earlier cursor stood in the same text.
 func (f *file) resume(earlier *file) {
-	f.log, f.Offset, f.Skipping, f.Memory = earlier.log, min(earlier.Offset, f.Size), earlier.Skipping, earlier.Memory
-	f.Finished, f.Overwritten = earlier.Finished && f.Offset == f.Size, earlier.Overwritten
+	if earlier.log != "" {
+		f.log, f.live = earlier.log, f.live && f.log == earlier.log
+	}
+	f.Offset, f.Skipping, f.Memory, f.resumed = earlier.Offset, earlier.Skipping, earlier.Memory, true
+	f.Latest, f.Floor = earlier.Latest, earlier.Floor
+	f.Finished, f.Overwritten = earlier.Finished && f.Offset == f.Size && !f.live, earlier.Overwritten
 	if f.Inode == earlier.Inode && f.Size == earlier.Size && earlier.Modified != 0 {
 		f.Modified, f.Sum = earlier.Modified, earlier.Sum
 	}
 }
 
-// skipAll moves the cursor to the file's end.
-func (f *file) skipAll() {
+// skipAll moves the cursor to the file's end, given a time by which all was written.
+func (f *file) skipAll(written time.Time) {
 	var last [1]byte
 	_, err := f.handle.ReadAt(last[:], f.Size-1)
 	f.Offset, f.Skipping = f.Size, err == nil && last[0] != '\n'
+	f.Latest, f.Finished = written.UnixNano(), !f.live
 }
 
 // next returns the whole lines that follow the cursor and fit buf, and moves the cursor past them.
@@ -221,7 +263,9 @@ func (f *file) next(buf []byte) (lines []byte, long bool, err error) {
 	}
 	lines, f.unread = buf[:bytes.LastIndexByte(buf[:n], '\n')+1], f.Offset+int64(n) < f.Size
 	if len(lines) == 0 {
-		if n == len(buf) {
+		if zeros := n - len(bytes.TrimLeft(buf[:n], "\x00")); n == len(buf) && zeros > 1 {
+			f.Offset += int64(zeros - 1) // The last stays, to show that the next line follows a hole.
+		} else if n == len(buf) {
 			long, f.Offset, f.Skipping = !f.Skipping, f.Offset+int64(n), true
 		}
 		return nil, long, nil

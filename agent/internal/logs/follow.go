@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
-	"maps"
 	"net/netip"
 	"path/filepath"
 	"reflect"
@@ -32,8 +31,16 @@ const (
 	// A line that is further ahead of the clock, or behind the stated progress, would get its whole batch refused.
 	maxAhead, maxBehind = 30 * time.Second, time.Hour
 	logEvery            = 10 * time.Second
+	// maxDrains is the longest that a reader goes on after its source has ended, in multiples of Delay.
+	maxDrains = 4
 	// answersFile is written before any batch whose lines added to it, and otherwise each answersEvery.
 	answersFile, answersEvery = "answers", time.Minute
+)
+
+// These are for a request that is no later than its cursor's floor.
+var (
+	errRead      = errors.New("the line is from a time that has been read")
+	errMayBeRead = errors.New("the line may have counted already, and is left out")
 )
 
 // Config says which logs to follow.
@@ -66,6 +73,10 @@ type Config struct {
 type checkpoint struct {
 	spool.Checkpoint
 	Logs map[string][]cursor `json:"logs"`
+	// Patterns are those of the run, from the root. Began is when the directory was first used, and Looked when the last scan began.
+	Patterns []string  `json:"patterns,omitempty"`
+	Began    time.Time `json:"began,omitzero"`
+	Looked   time.Time `json:"looked,omitzero"`
 }
 
 // A follower turns logs into spooled batches.
@@ -75,11 +86,15 @@ type follower struct {
 	pool
 	// logs has each followed path.
 	logs map[string]*log
-	// saved is the newest checkpoint. Watched is as in one, and is zero until the first.
-	saved   checkpoint
-	watched time.Time
-	run     string
-	seq     uint64
+	// saved is the newest checkpoint. The times are as in one, and are zero until the first step.
+	saved                  checkpoint
+	watched, began, looked time.Time
+	// changed is as in the last search.
+	changed time.Time
+	// started says that this run has scanned, stuck that its next batch has found no room on the disk, and ended that its last one ends the source.
+	started, stuck, ended bool
+	run                   string
+	seq                   uint64
 
 	answers      accesslog.Answers
 	answersSaved time.Time
@@ -112,6 +127,10 @@ func Run(ctx context.Context, cfg Config) error {
 }
 
 func open(cfg Config) (*follower, error) {
+	patterns, err := absolute(cfg.Patterns)
+	if err != nil {
+		return nil, err
+	}
 	var saved checkpoint
 	s, err := spool.Open(cfg.Dir, cfg.Source, cfg.NewName, &saved)
 	if err != nil {
@@ -121,25 +140,24 @@ func open(cfg Config) (*follower, error) {
 		Config: cfg, spool: s, logs: map[string]*log{}, saved: saved, watched: saved.Watched, run: s.NextRun(time.Now()),
 		text: make([]byte, readBytes), complaints: rate.Sometimes{Interval: logEvery},
 	}
-	f.Source = s.Source
+	f.Source, f.Patterns, f.began, f.looked = s.Source, patterns, saved.Began, saved.Looked
+	isOld := saved.Patterns == nil && !saved.Watched.IsZero() // Release 0.6.0 kept neither the time of its last scan nor that of a last line.
+	if isOld {
+		f.looked = saved.Watched.Add(cfg.Delay)
+	}
 	answers, _, err := spool.ReadFile(filepath.Join(cfg.Dir, answersFile))
 	if f.answers.Load(answers); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		f.Log.Warn("it is unknown when each backend last answered, until it does again", "reason", err)
 	}
 	for path, cursors := range saved.Logs {
 		for _, c := range cursors {
+			if isOld {
+				c.Latest = f.looked.Add(timeRounding).UnixNano()
+			}
 			f.files = append(f.files, &file{cursor: c, log: path})
 		}
 	}
 	return f, nil
-}
-
-func (f *follower) close() {
-	for _, file := range f.files {
-		if file.handle != nil {
-			file.close()
-		}
-	}
 }
 
 // follow spools batches until ctx ends. It then spools what the logs have.
@@ -153,7 +171,9 @@ func (f *follower) follow(ctx context.Context) error {
 		}
 		f.inVersion3 = !f.Client.IsFinalized(ctx)
 		more, err := f.step(stopping)
-		if f.Beat(); err != nil || stopping && (!more || time.Since(running) > spool.FlushTimeout) {
+		if f.Beat(); err == nil && f.ended {
+			return f.drain()
+		} else if err != nil || stopping && (!more || time.Since(running) > spool.FlushTimeout) {
 			return err
 		}
 		if !more {
@@ -162,45 +182,83 @@ func (f *follower) follow(ctx context.Context) error {
 	}
 }
 
+// drain spools what a proxy logs as it finishes its requests, until the logs have been quiet for Delay.
+// The source has ended already, so a kill meanwhile holds no window.
+func (f *follower) drain() error {
+	for began, heard := time.Now(), time.Now(); time.Since(heard) < f.Delay; {
+		time.Sleep(f.Interval)
+		seq, overdue := f.seq, time.Since(began) > maxDrains*f.Delay
+		if overdue {
+			f.lose(errors.New("the proxy goes on after a stop with --last"))
+		}
+		for more := true; more; f.Beat() {
+			var err error
+			if more, err = f.step(true); err != nil {
+				return err
+			}
+		}
+		if overdue {
+			break
+		} else if f.seq > seq {
+			heard = time.Now()
+		}
+	}
+	return nil
+}
+
 // step reads one batch and spools it. More says that the logs have more to read now.
 func (f *follower) step(stopping bool) (more bool, err error) {
-	began := time.Now()
-	if f.scan(); f.seq == 0 {
+	now := time.Now()
+	if f.scan(now); !f.started {
 		if f.watched.IsZero() && !f.FromStart {
 			f.recall()
 		}
 		f.sample()
 	}
+	f.started = true
 	// While the spool is full the logs keep the lines, and scanning keeps rotated files open.
 	if f.spool.Size() >= f.SpoolBytes && f.seq > 0 && !stopping {
 		return false, nil
 	}
-	more = f.read() || f.needsScan()
+	more = f.stuck || f.read() || f.needsScan()
 	if err := f.checkFormats(); err != nil {
 		return false, err
 	}
-	f.tell(stopping && !more)
+	f.tell(stopping && !more && !f.ended)
 	if f.watched.IsZero() {
-		f.watched = began
+		f.began = now
 		for _, r := range f.requests {
-			f.watched = time.Unix(0, min(f.watched.UnixNano(), r.Time))
+			f.began = time.Unix(0, min(f.began.UnixNano(), r.Time))
+		}
+		if f.watched = now.Add(-f.Delay); f.began.Before(f.watched) { // Lines from before the start may yet be written.
+			f.watched = f.began
 		}
 	}
-	header := wire.Header{Source: f.Source, WatchingSince: f.watched.UnixNano(), Blind: f.blind, Run: f.run, Scope: wire.ScopeFrom(f.Scope)}
-	if complete := began.Add(-f.Delay); !more && complete.After(f.watched) {
-		f.watched = complete
+	complete := f.watched
+	if !more {
+		complete = later(complete, now.Add(-f.Delay))
 	}
-	header.CompleteBefore, header.Last = f.watched.UnixNano(), f.Last && stopping && !more
-	return more, f.commit(header)
+	err = f.commit(wire.Header{
+		Source: f.Source, Run: f.run, Scope: wire.ScopeFrom(f.Scope), Blind: f.blind,
+		WatchingSince: later(f.watched, f.began).UnixNano(), CompleteBefore: complete.UnixNano(), Last: f.Last && stopping && !more,
+	}, stopping)
+	if f.stuck = spool.IsFull(err); f.stuck {
+		f.complaints.Do(func() { f.Log.Warn("lines wait in their logs until the spool's disk has room", "reason", err) })
+		return false, nil
+	}
+	f.watched = complete
+	return more, err
 }
 
 // commit spools the next batch with the cursors, or leaves a heartbeat if there is nothing to keep.
-func (f *follower) commit(header wire.Header) error {
-	at := checkpoint{Checkpoint: spool.Checkpoint{Watched: f.watched}, Logs: map[string][]cursor{}}
-	for _, file := range f.files {
-		at.Logs[file.log] = append(at.Logs[file.log], file.cursor)
-	}
-	if f.seq > 0 && f.lost == 0 && !header.Last && len(f.requests) == 0 && reflect.DeepEqual(at.Logs, f.saved.Logs) {
+func (f *follower) commit(header wire.Header, stopping bool) error {
+	at := checkpoint{Logs: f.cursors(), Patterns: f.Patterns, Began: f.began, Looked: f.looked}
+	at.Watched = time.Unix(0, header.CompleteBefore)
+	// The next run doubts a directory that has changed since the last scan that it knows of.
+	isKnown := !stopping && (f.changed.Before(f.saved.Looked) || f.changed.After(time.Now())) && reflect.DeepEqual(at.Logs, f.saved.Logs)
+	if isEmpty := f.seq > 0 && f.lost == 0 && len(f.requests) == 0; isEmpty && f.ended {
+		return nil
+	} else if isEmpty && isKnown {
 		header.Seq = 0
 		f.spool.Beat(f.encoder.AppendLog(nil, header, nil))
 		return nil
@@ -222,7 +280,7 @@ func (f *follower) commit(header wire.Header) error {
 	if f.seq == 0 {
 		f.Log.Info("following access logs", "source", f.Source, "files", len(f.logs))
 	}
-	f.saved, f.seq, f.requests, f.lost = at, header.Seq, f.requests[:0], 0
+	f.saved, f.seq, f.requests, f.lost, f.ended = at, header.Seq, f.requests[:0], 0, header.Last
 	return nil
 }
 
@@ -235,73 +293,6 @@ func (f *follower) lose(cause error) {
 func (f *follower) goBlind(cause error) {
 	f.blind = "an access log can't be read"
 	f.complaints.Do(func() { f.Log.Warn("requests may be missed, and their windows get a notice", "reason", cause) })
-}
-
-// scan finds the logs, and follows their rotations.
-func (f *follower) scan() {
-	f.blind = ""
-	paths := map[string]bool{}
-	for _, pattern := range f.Patterns {
-		matches, _ := filepath.Glob(pattern) // The pattern has been checked.
-		for _, match := range matches {
-			if path, err := resolve(match); err == nil {
-				paths[path] = true
-			} else if !errors.Is(err, fs.ErrNotExist) {
-				f.goBlind(err)
-			}
-		}
-	}
-	for _, file := range f.files {
-		f.addLog(file.log)
-	}
-	known := slices.AppendSeq(slices.Collect(maps.Keys(paths)), maps.Keys(f.logs))
-	for path := range paths {
-		if f.logs[path] == nil && !isGeneration(path, known) {
-			f.addLog(path)
-		}
-	}
-	s := scan{first: f.watched.IsZero() && !f.FromStart, watched: f.watched, quiet: f.Delay, lose: f.lose}
-	if err := f.update(slices.Sorted(maps.Keys(f.logs)), s); err != nil {
-		f.goBlind(err)
-	}
-	for _, file := range f.files {
-		paths[file.log] = true
-		if file.Overwritten > 0 {
-			f.goBlind(fmt.Errorf("%s is being written over from its start; have its writer append, as by a pipe to cat", file.log))
-			if file.Size > file.Overwritten || !file.live {
-				file.Overwritten = 0
-			}
-		}
-	}
-	for path, l := range f.logs {
-		if !paths[path] {
-			f.tellOf(path, l)
-			delete(f.logs, path)
-		}
-	}
-	if len(f.logs) == 0 {
-		f.goBlind(fmt.Errorf("no file matches %q", f.Patterns))
-	}
-}
-
-func (f *follower) addLog(path string) {
-	if f.logs[path] == nil {
-		f.logs[path] = &log{Parser: accesslog.Parser{Format: f.Format, Middlebox: f.Middlebox, Local: f.Local, Answers: &f.answers}}
-	}
-}
-
-func resolve(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
-	}
-	return filepath.EvalSymlinks(path)
-}
-
-// isGeneration reports whether a path has been rotated from another log's, as a wide pattern would also match.
-func isGeneration(path string, paths []string) bool {
-	return slices.Contains([]string{".tmp", ".gz", ".zst", ".xz", ".bz2"}, filepath.Ext(path)) ||
-		slices.ContainsFunc(paths, func(log string) bool { return isRotated(path, log) })
 }
 
 // read fills the batch, with a piece of each file in turn.
@@ -335,7 +326,13 @@ func (f *follower) read() (more bool) {
 func (f *follower) parse(file *file, lines string) {
 	l, first := f.logs[file.log], len(f.requests)
 	earliest, latest := f.watched.Add(-maxBehind), time.Now().Add(maxAhead).UnixNano()
+	since, tally := f.since().UnixNano(), l.Tally
 	l.Memory, l.Check = file.Memory, func(r wire.Request) error {
+		if r.Time <= file.Floor && r.Time < since {
+			return errRead
+		} else if r.Time <= file.Floor {
+			return errMayBeRead
+		}
 		if r.Time > latest || !f.watched.IsZero() && !f.FromStart && r.Time < earliest.UnixNano() {
 			return fmt.Errorf("the line's time, %s, is far from the clock's", time.Unix(0, r.Time).UTC().Format(time.RFC3339))
 		}
@@ -347,12 +344,22 @@ func (f *follower) parse(file *file, lines string) {
 		}
 	}
 	for line := range strings.Lines(lines) {
+		if line[0] == 0 && !f.watched.IsZero() {
+			f.lose(fmt.Errorf("%s has zeros where lines may have been; rotate it by renaming", file.handle.Name()))
+		}
 		r, ok, err := l.Parse(line)
-		if l.judge(file, line, ok, err); ok {
+		if ok && f.Format.IsTorn(line) {
+			f.lose(fmt.Errorf("%s has a line that was cut short, as by a full disk", file.handle.Name()))
+		}
+		switch l.judge(file, line, ok, err); {
+		case ok:
+			file.Latest, file.Floor, file.distinct = max(file.Latest, r.Time), 0, true
 			if f.requests = append(append(f.requests, l.Earlier...), r); len(f.requests)%accesslog.LateBy <= len(l.Earlier) {
 				amend()
 			}
-		} else if err != nil {
+		case errors.Is(err, errRead):
+			l.Tally = tally
+		case err != nil && file.Floor == 0, errors.Is(err, errMayBeRead):
 			f.lose(fmt.Errorf("%s: %w", file.handle.Name(), err))
 		}
 	}

@@ -29,6 +29,8 @@ type scene struct {
 	rotated int
 	// naming is the format of a generation's name, which has its number.
 	naming string
+	// pauses says that the time between two steps counts, which is only so on a clock of the test's own.
+	pauses bool
 }
 
 func newScene(t testing.TB, patterns ...string) *scene {
@@ -109,6 +111,9 @@ func (s *scene) tryStep() (err error) {
 		s.f, err = open(s.cfg)
 	}
 	for more := true; more && err == nil; {
+		if !s.pauses && !s.f.looked.IsZero() {
+			s.f.looked = time.Now()
+		}
 		more, err = s.f.step(false)
 	}
 	return err
@@ -297,14 +302,18 @@ func TestFileThatWentWhileItWasNotFollowedIsReported(t *testing.T) {
 }
 
 func TestDeletedFileIsReadToItsEndAndLetGo(t *testing.T) {
-	s := newScene(t)
-	s.step()
-	s.write(5)
-	rig.Check(t, os.Remove(s.path))
-	s.want(5, false)
-	if s.want(5, false); len(s.f.logs) > 0 || s.f.blind == "" {
-		t.Errorf("%d logs are followed, and the blindness is %q", len(s.f.logs), s.f.blind)
-	}
+	inBubble(t, func(t *testing.T) {
+		s := newScene(t)
+		s.step()
+		s.write(5)
+		rig.Check(t, os.Remove(s.path))
+		s.want(5, false)
+		time.Sleep(timeRounding + time.Millisecond) // A file is kept while a copy of its lines could pass for new.
+		s.step()
+		if s.want(5, false); len(s.f.logs) > 0 || s.f.blind == "" {
+			t.Errorf("%d logs are followed, and the blindness is %q", len(s.f.logs), s.f.blind)
+		}
+	})
 }
 
 func TestFileThatAnEditorReplacedIsNotReadAgain(t *testing.T) {

@@ -82,7 +82,7 @@ func (f *follower) recall() {
 		return cmp.Compare(cmp.Or(a.Modified, math.MaxInt64), cmp.Or(b.Modified, math.MaxInt64))
 	})
 	for _, file := range files { // The last answer that is read stands.
-		parser := accesslog.Parser{Format: f.Format, Middlebox: f.Middlebox, Local: f.Local, Answers: &f.answers}
+		parser := f.newParser(&f.answers)
 		lines := bufio.NewReaderSize(io.NewSectionReader(file.handle, file.Size-shares[file], shares[file]), accesslog.MaxLine)
 		for line, err := lines.ReadSlice('\n'); err == nil || errors.Is(err, bufio.ErrBufferFull); line, err = lines.ReadSlice('\n') {
 			_, _, _ = parser.Parse(string(line)) // None of them counts.

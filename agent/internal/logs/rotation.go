@@ -1,74 +1,105 @@
 package logs
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strings"
 	"time"
 )
 
-var (
-	// rotatedSuffix is what a rotation adds to a name: a number or a date.
-	rotatedSuffix = regexp.MustCompile(`^[._-]\d[\d._:TZ-]*$`)
-	// rotatedInfix is what it puts before an extension that it keeps last. It is narrower, since access-8080.log is a log of its own.
-	rotatedInfix = regexp.MustCompile(`^(\.\d{1,2}|[._-]\d{4}-?\d\d-?\d\d[\d._:TZ-]*)$`)
-)
-
-// isRotated reports whether a name is one that a rotation gives to a log.
-func isRotated(name, log string) bool {
-	if suffix, ok := strings.CutPrefix(name, log); ok {
-		return rotatedSuffix.MatchString(suffix)
-	}
-	extension := filepath.Ext(log)
-	rest, starts := strings.CutPrefix(name, strings.TrimSuffix(log, extension))
-	infix, ends := strings.CutSuffix(rest, extension)
-	return starts && ends && rotatedInfix.MatchString(infix)
-}
-
-// timeRounding is how much earlier than its last write a file's time may be.
-const timeRounding = 2 * time.Second
-
 // A pool has the files of all logs. A log is the file at a path, and the generations that have been rotated away from there.
 //
-// Invariant: each file is read by one cursor, which follows its text through renaming and copying, to whatever name.
-// A cursor whose text may have gone on where it can't be followed is reported as a loss.
-type pool struct{ files []*file }
+// Invariant: each text is read by one cursor, which follows it through renaming and copying, to whatever name. A cursor goes on
+// only in a file that is proven to have its text. One whose text may have gone on where it can't be followed is reported as a loss.
+// A cursor is kept until all its lines are from before the scan's since, so any other text's lines from then on are yet to count.
+type pool struct {
+	files []*file
+	// waiting has the open files that have no line of their own yet, and so no cursor. Each is a copy, or will come to differ.
+	waiting []*file
+}
 
 // A scan is one look at the disk.
 type scan struct {
-	// first says that nothing has been followed before, so what is there is history.
-	first bool
-	// A rotated file that is new to the log, and was last written before watched, is history too.
-	watched time.Time
+	// isHistory says that a log has not been followed before, so what it has does not count.
+	isHistory func(log string) bool
+	// Each line from before since has counted, has been reported as lost, or is history.
+	since time.Time
 	// quiet is how long a writer may hold a line back.
 	quiet time.Duration
-	lose  func(cause error)
+	// begins returns the time of the first request in so much of a file, or 0.
+	begins func(f *file, size int64) int64
+	lose   func(cause error)
+	// doubt takes a log whose files may have come and gone since the last scan.
+	doubt func(log string)
+}
+
+func (p *pool) close() {
+	for _, f := range slices.Concat(p.files, p.waiting) {
+		if f.handle != nil {
+			f.close()
+		}
+	}
+}
+
+// cursors returns what a checkpoint keeps. Of a live file that is waiting, that is only its inode,
+// and of a log that is no longer followed only what tells that its text has been read.
+func (p *pool) cursors() map[string][]cursor {
+	logs := map[string][]cursor{}
+	for _, f := range p.files {
+		if f.log != "" {
+			logs[f.log] = append(logs[f.log], f.cursor)
+		} else if len(f.Head) > 0 {
+			logs[""] = append(logs[""], cursor{Head: f.Head, Size: max(f.Size, f.Offset), Latest: f.Latest, Finished: true})
+		}
+	}
+	for _, f := range p.waiting {
+		if f.live {
+			logs[f.log] = append(logs[f.log], cursor{Inode: f.Inode, Finished: true})
+		}
+	}
+	return logs
 }
 
 // update matches the cursors to the files of some logs. A file that can't be read holds up no other.
 func (p *pool) update(logs []string, s scan) error {
 	// The cursors are refreshed after the others are opened, so an original has all that its copy has.
-	found, err := p.openUnknown(logs)
+	found, err := p.openUnknown(logs, s)
 	truncated, failure := p.refresh(s)
 	if truncated {
-		for _, f := range found {
-			f.close()
-		}
+		p.waiting = found
 		return p.update(logs, s) // The truncated file is a new one, and must be matched with the rest.
 	}
-	p.adopt(p.resume(found, s), s)
+	found = slices.DeleteFunc(found, func(f *file) bool { return p.reopen(f, s) })
+	p.doubtGaps(logs, s)
+	slices.SortStableFunc(found, func(a, b *file) int { return cmp.Compare(b.rank(), a.rank()) })
+	for _, f := range found {
+		switch {
+		case p.adopt(f, s):
+		case f.deleted:
+			f.close()
+		default:
+			p.waiting = append(p.waiting, f)
+		}
+	}
+	p.checkCopies(found, s)
 	if err = errors.Join(err, failure); err != nil {
 		for _, f := range p.files {
-			f.sought = false // Its text may be in the file that can't be read.
+			f.sought = 0 // Its text may be in the file that can't be read.
 		}
 	}
 	p.files = slices.DeleteFunc(p.files, func(f *file) bool { return (err == nil || f.handle != nil) && f.isOver(s) })
 	return err
+}
+
+// rank puts an original before its copies, and a live file before a generation with the same text.
+func (f *file) rank() int64 {
+	if f.live {
+		return 2*f.Size + 1
+	}
+	return 2 * f.Size
 }
 
 // refresh notes what the open files have gained, and closes those that have been truncated.
@@ -89,33 +120,28 @@ func (p *pool) refresh(s scan) (truncated bool, err error) {
 	return truncated, err
 }
 
-// generations lists the paths of a log's rotated files that are plain text, and last its own.
-func generations(log string) (names []string, err error) {
-	dir, base := filepath.Split(log)
-	entries, err := os.ReadDir(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = nil
-	}
-	for _, e := range entries {
-		if e.Type().IsRegular() && isRotated(e.Name(), base) {
-			names = append(names, dir+e.Name())
-		}
-	}
-	return append(names, log), err
-}
-
 // openUnknown opens the files that no cursor has open, and finds which are live.
-func (p *pool) openUnknown(logs []string) (found []*file, failures error) {
+func (p *pool) openUnknown(logs []string, s scan) (found []*file, _ error) {
+	found = slices.DeleteFunc(p.waiting, func(f *file) bool {
+		intact, _ := f.refresh() // Opening it again reports any failure.
+		if !intact && f.live {
+			s.lose(fmt.Errorf("%s was truncated; rotate it by renaming", f.log))
+		}
+		if !intact {
+			f.close()
+		}
+		return !intact
+	})
+	p.waiting = nil
 	known := map[fileID]*file{}
-	for _, f := range p.files {
-		if f.live = false; f.handle != nil {
+	for _, f := range slices.Concat(p.files, found) {
+		if f.wasLive, f.live = f.live, false; f.handle != nil {
 			known[f.id()] = f
 		}
 	}
+	rotated, failures := generations(logs)
 	for _, log := range logs {
-		names, err := generations(log)
-		failures = errors.Join(failures, err)
-		for _, name := range names {
+		for _, name := range append(rotated[log], log) {
 			var f *file
 			info, err := os.Stat(name)
 			if err == nil {
@@ -124,7 +150,7 @@ func (p *pool) openUnknown(logs []string) (found []*file, failures error) {
 				}
 			}
 			if err != nil {
-				if !errors.Is(err, fs.ErrNotExist) {
+				if !isAbsent(err) {
 					failures = errors.Join(failures, err)
 				}
 				continue
@@ -142,86 +168,154 @@ func (p *pool) openUnknown(logs []string) (found []*file, failures error) {
 	return found, failures
 }
 
-// resume gives each found file the cursor that belongs to its text, and returns those that have none.
-func (p *pool) resume(found []*file, s scan) []*file {
-	takeOver := func(belongs func(earlier, f *file) bool) {
-		found = slices.DeleteFunc(found, func(f *file) bool {
-			i := slices.IndexFunc(p.files, func(earlier *file) bool { return belongs(earlier, f) })
-			if i < 0 {
-				return false
-			}
-			f.live = f.live && f.log == p.files[i].log
-			if f.resume(p.files[i]); p.files[i].handle != nil {
-				p.files[i].close()
-			}
-			p.files[i] = f
-			return true
-		})
+// takeOver gives a file the first cursor with no file that belongs to it, and returns that cursor or nil.
+func (p *pool) takeOver(f *file, belongs func(earlier *file) bool) *file {
+	i := slices.IndexFunc(p.files, func(earlier *file) bool { return earlier.handle == nil && belongs(earlier) })
+	if i < 0 {
+		return nil
 	}
-	takeOver(func(earlier, f *file) bool {
-		return earlier.handle == nil && earlier.Inode == f.Inode && f.Size >= earlier.Offset && f.sharesStart(earlier)
-	})
-	takeOver(func(earlier, f *file) bool {
-		writtenOver := earlier.handle == nil && earlier.Inode == f.Inode && f.hasTailOf(earlier)
-		if writtenOver {
-			earlier.Overwritten = f.Size
-		}
-		return writtenOver
-	})
-	// The text is in another file after a truncation, or if an editor has replaced it.
-	takeOver(func(earlier, f *file) bool {
-		if !f.sharesStart(earlier) {
-			return false
-		}
-		if earlier.handle == nil && !earlier.Finished && (!f.live || f.log != earlier.log) {
-			s.lose(fmt.Errorf("%s was copied and truncated; rotate it by renaming", earlier.log))
-		}
-		return earlier.handle == nil || f.live && f.log == earlier.log && f.Size >= earlier.Offset && earlier.isDeleted()
-	})
-	// A file that had no whole line has only its inode to be known by, and a copy of a live one may have got that since.
-	live := slices.DeleteFunc(slices.Clone(found), func(f *file) bool { return !f.live })
-	takeOver(func(earlier, f *file) bool {
-		return earlier.handle == nil && earlier.Inode == f.Inode && len(earlier.Head) == 0 && f.Size >= earlier.Offset &&
-			filepath.Dir(earlier.log) == filepath.Dir(f.log) && !slices.ContainsFunc(p.files, f.sharesStart) &&
-			(f.live || !slices.ContainsFunc(live, f.sharesStart))
-	})
-	return found
+	earlier := p.files[i]
+	f.resume(earlier)
+	p.files[i] = f
+	return earlier
 }
 
-// adopt gives new files their cursors. It closes those that are only copies.
-func (p *pool) adopt(found []*file, s scan) {
-	for _, f := range slices.Backward(found) { // A live file comes before its generations, so that it is never taken for the copy.
-		// A copy may have any name, and is empty at first. A log's next file may begin as its last did.
-		isNext := f.live && slices.ContainsFunc(p.files, func(other *file) bool { return other.log == f.log })
-		isOriginal := func(other *file) bool { return (!f.live || other.log != f.log) && f.sharesStart(other) }
-		if len(f.Head) == 0 && !isNext && (!f.live || !s.first) || slices.ContainsFunc(p.files, isOriginal) {
-			f.close()
+// reopen reports whether a file is the very one that a cursor had before a restart, and gives it that.
+func (p *pool) reopen(f *file, s scan) bool {
+	earlier := p.takeOver(f, func(earlier *file) bool { return earlier.Inode == f.Inode && f.continues(earlier) })
+	if earlier == nil {
+		f.wasLive = f.wasLive || slices.ContainsFunc(p.files, func(c *file) bool { return c.handle == nil && len(c.Head) == 0 && c.Inode == f.Inode })
+		return false
+	}
+	if f.distinct = s.begins(f, max(earlier.Size, earlier.Offset)) != 0; !f.sharesStart(earlier) {
+		f.Overwritten = f.Size
+	}
+	return true
+}
+
+// doubtGaps finds the logs that may have had a generation since the last scan which is gone again. A rotation
+// compresses and deletes the oldest first, so there was none if the files that were being written then are still there.
+func (p *pool) doubtGaps(logs []string, s scan) {
+	kept, lost := map[string]bool{}, map[string]bool{}
+	for _, f := range p.files {
+		switch {
+		case !f.distinct && !f.deleted && (f.handle != nil || len(f.Head) == 0):
+		case f.handle != nil && !f.deleted:
+			kept[f.log] = true
+		case !f.Finished:
+			lost[f.log] = true
+		}
+	}
+	for _, log := range logs {
+		if lost[log] || !kept[log] {
+			s.doubt(log)
+		}
+	}
+}
+
+// adopt gives a new file its cursor, and reports whether it has. It gets none while it has no line of its own.
+func (p *pool) adopt(f *file, s scan) bool {
+	var open, gone []*file
+	for _, other := range p.files {
+		switch {
+		case !f.mayOverlap(other):
+		case other.handle != nil && f.sharesStart(other) && other.hasTailOf(f):
+			return false
+		case other.handle != nil && other.hasTailOf(other):
+			open = append(open, other)
+		default:
+			gone = append(gone, other)
+		}
+	}
+	if !p.resumeElsewhere(f, s) && !p.start(f, gone, s) {
+		return false
+	}
+	f.distinct = s.begins(f, f.Size) != 0
+	for _, other := range open {
+		if shared := f.sharedLines(other); shared > f.Offset {
+			f.Offset, f.Skipping, f.Latest = shared, false, max(f.Latest, other.Latest)
+		}
+	}
+	return true
+}
+
+// resumeElsewhere reports whether a file has the text of a cursor whose own file is not proven to be there, and gives it that.
+func (p *pool) resumeElsewhere(f *file, s scan) bool {
+	hasText := func(earlier *file) bool { // Any two logs may have the same lines before their first request.
+		return f.sharesStart(earlier) && f.continues(earlier) && s.begins(f, max(earlier.Size, earlier.Offset)) != 0
+	}
+	if earlier := p.takeOver(f, hasText); earlier != nil {
+		if !earlier.Finished && !f.live {
+			s.lose(fmt.Errorf("%s was copied and truncated; rotate it by renaming", earlier.log))
+		}
+		return true
+	}
+	// A file that had no whole line has only its inode to be known by.
+	return p.takeOver(f, func(earlier *file) bool {
+		return len(earlier.Head) == 0 && earlier.Inode == f.Inode && f.Size >= earlier.Offset && (earlier.Size == 0 || f.hasTailOf(earlier)) &&
+			filepath.Dir(earlier.log) == filepath.Dir(f.log) && !slices.ContainsFunc(p.files, f.sharesStart)
+	}) != nil
+}
+
+// start gives a file a new cursor, unless it is too early to tell whether it is a copy. Gone has the cursors that may have read some of it.
+func (p *pool) start(f *file, gone []*file, s scan) bool {
+	var isNext, replaces bool
+	var latest int64
+	for _, other := range p.files {
+		if latest = max(latest, other.Latest); other.log != f.log {
 			continue
 		}
-		if info, err := f.handle.Stat(); s.first || !isNext && err == nil && info.ModTime().Add(timeRounding).Before(s.watched) {
-			f.skipAll()
-			f.Finished = !f.live
+		isNext, replaces = f.live, replaces || other.handle == nil || other.deleted
+		if other.Pod.IsValid() {
+			f.Pod, f.Gateway = other.Pod, other.Gateway
 		}
-		for _, earlier := range p.files {
-			if earlier.log == f.log && earlier.Pod.IsValid() {
-				f.Pod, f.Gateway = earlier.Pod, earlier.Gateway
-			}
+	}
+	switch history := s.isHistory(f.log); {
+	case len(f.Head) == 0 && !isNext && (!f.live || !history): // A copy may have any name, and is empty at first.
+		return false
+	case history:
+		f.skipAll(time.Now())
+	case !isNext && f.Modified != 0 && time.Unix(0, f.Modified).Before(s.since):
+		f.skipAll(time.Unix(0, f.Modified))
+	case !isNext || replaces || len(gone) > 0:
+		if first := s.begins(f, f.Size); first != 0 && time.Unix(0, first).Before(s.since) { // It is an old text, as one that is unpacked.
+			f.Floor = max(latest, s.since.UnixNano()-1)
 		}
-		p.files = append(p.files, f)
+		for _, other := range gone {
+			f.Floor, other.Tail = max(f.Floor, other.Latest), nil // No other file may go on from there too.
+		}
+	}
+	f.Latest, p.files = max(f.Latest, f.Floor), append(p.files, f)
+	return true
+}
+
+// checkCopies reports the truncation of a log that had no request at the last scan. Only new lines in a generation beside the same live file show that.
+func (p *pool) checkCopies(found []*file, s scan) {
+	stayed := map[string]bool{}
+	for _, f := range slices.Concat(p.files, p.waiting) {
+		stayed[f.log] = stayed[f.log] || f.live && (f.wasLive || f.resumed)
+	}
+	for _, f := range found {
+		isNew := !f.live && !f.resumed && f.Offset < f.Size && slices.Contains(p.files, f)
+		if isNew && stayed[f.log] && s.begins(f, f.Size) >= max(f.Floor+1, s.since.UnixNano()) {
+			s.lose(fmt.Errorf("%s was copied and truncated; rotate it by renaming", f.log))
+		}
 	}
 }
 
 // isOver reports whether a cursor is to be forgotten, and closes its file if so.
 func (f *file) isOver(s scan) bool {
+	isPast := time.Unix(0, f.Latest).Before(s.since)
 	if f.handle == nil {
 		// Its text may have been moved after this scan's listing, so the next one looks too.
-		if f.sought = !f.sought; f.sought {
+		if f.sought++; f.isSought() {
 			return false
 		}
 		if !f.Finished {
 			s.lose(fmt.Errorf("%s was truncated, or rotated out of reach, while it was not followed", f.log))
 		}
-		return true
+		f.Finished = true
+		return isPast
 	}
 	if f.live || time.Since(f.grew) < s.quiet || f.unread && f.Offset < f.Size {
 		return false
@@ -229,15 +323,17 @@ func (f *file) isOver(s scan) bool {
 	if !f.Finished && (f.Offset < f.Size || len(f.Pieces[0])+len(f.Pieces[1]) > 0) {
 		s.lose(fmt.Errorf("a rotation of %s cut a line short", f.log))
 	}
-	if f.Finished = true; !f.isDeleted() {
+	if f.Finished = true; !f.deleted || !isPast {
 		return false
 	}
 	f.close()
-	f.Inode, f.sought = 0, true
-	return len(f.Head) == 0 // Its text may have been copied, and the copy then takes the cursor.
+	return true
 }
+
+// isSought reports whether a cursor has no file, and its text is still being looked for.
+func (f *file) isSought() bool { return f.handle == nil && f.log != "" && f.sought < 2 }
 
 // needsScan reports whether the next scan may find lines, or a loss, that progress must not pass.
 func (p *pool) needsScan() bool {
-	return slices.ContainsFunc(p.files, func(f *file) bool { return f.handle == nil && f.sought })
+	return slices.ContainsFunc(p.files, func(f *file) bool { return f.isSought() && f.sought > 0 })
 }

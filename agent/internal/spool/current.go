@@ -20,9 +20,14 @@ func NewRun(began time.Time) string { return fmt.Sprintf("%012x%.8s", began.Unix
 
 // NextRun is NewRun, but its name is greater than that of the directory's last run even if the clock was set back.
 func (s *Spool) NextRun(now time.Time) string {
-	var last int64
-	_, _ = fmt.Sscanf(s.lastRun, "%12x", &last) // A new directory has none.
-	return NewRun(time.UnixMilli(max(now.UnixMilli(), last+1)))
+	return NewRun(time.UnixMilli(max(now.UnixMilli(), runStart(s.lastRun).UnixMilli()+1)))
+}
+
+// runStart returns the time in a run's name, or the epoch.
+func runStart(run string) time.Time {
+	var began int64
+	_, _ = fmt.Sscanf(run, "%12x", &began) // A new directory has no run.
+	return time.UnixMilli(began)
 }
 
 // checkCurrent returns an error if the directory is an old copy, whose reader would send again what has been counted. Only

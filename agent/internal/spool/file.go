@@ -7,11 +7,15 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
 
 var errDamaged = errors.New("the file is damaged")
+
+// IsFull reports whether a write has failed for want of room, which sending what is spooled makes.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // WriteFile puts data and its checksum on disk, whole or not at all, and returns the file's size. It may append to data.
 func WriteFile(path string, data []byte) (size int64, _ error) {

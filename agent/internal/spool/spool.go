@@ -4,12 +4,8 @@ package spool
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -20,18 +16,13 @@ import (
 	"github.com/gofrs/flock"
 
 	"github.com/leasemap/leasemap/api"
-	"github.com/leasemap/leasemap/client"
-	"github.com/leasemap/leasemap/internal/base/wait"
 	"github.com/leasemap/leasemap/wire"
 )
 
 const (
-	stepVersion = 1
+	// A directory has stepVersion from its first batch of version 4 on, which release 0.6.0 can't parse. Until then it has the one before.
+	stepVersion = 2
 	stepSuffix  = ".step"
-	// retryAfter is the wait after a refusal that an operator can cure, such as of a token.
-	retryAfter = 5 * time.Second
-	// FlushTimeout bounds the last sending at exit. What is left stays in the spool.
-	FlushTimeout = 10 * time.Second
 )
 
 // A Checkpoint is where reading stood once a batch had been made. Each reader embeds it in a struct with the rest of its place.
@@ -60,6 +51,7 @@ type Spool struct {
 	// resumed says that the directory had steps as it was opened, and lastRun made the newest.
 	resumed bool
 	lastRun string
+	version int
 	// newest is as in a checkpoint, and inherited is that of the runs that were killed.
 	newest, inherited int64
 
@@ -116,6 +108,7 @@ func Open(dir, source, newName string, saved Place) (*Spool, error) {
 		}
 		s.newest, s.inherited = saved.checkpoint().Newest, saved.checkpoint().Newest
 	}
+	s.version = max(stepVersion-1, saved.checkpoint().Version)
 	if s.Source = cmp.Or(saved.checkpoint().Source, source, newName); source != "" && source != s.Source {
 		return nil, fmt.Errorf("%s belongs to the source %q, not %q", dir, s.Source, source)
 	}
@@ -132,8 +125,8 @@ func (s *Spool) read(n uint64, at Place) (batch []byte, size int64, err error) {
 		return nil, size, err
 	}
 	line, batch, _ := bytes.Cut(data, []byte("\n"))
-	if err = json.Unmarshal(line, at); err == nil && at.checkpoint().Version != stepVersion {
-		err = fmt.Errorf("%s has format version %d, and this release reads version %d", s.path(n), at.checkpoint().Version, stepVersion)
+	if err = json.Unmarshal(line, at); err == nil && (at.checkpoint().Version < 1 || at.checkpoint().Version > stepVersion) {
+		err = fmt.Errorf("%s has format version %d, and this release reads up to version %d", s.path(n), at.checkpoint().Version, stepVersion)
 	}
 	return batch, size, err
 }
@@ -164,7 +157,10 @@ func (s *Spool) Add(at Place, batch []byte) error {
 			wire.Restamp(batch, s.inherited+1, 0)
 		}
 	}
-	at.checkpoint().Version, at.checkpoint().Source, at.checkpoint().Newest = stepVersion, s.Source, s.newest
+	if b.Version4 {
+		s.version = stepVersion
+	}
+	at.checkpoint().Version, at.checkpoint().Source, at.checkpoint().Newest = s.version, s.Source, s.newest
 	data, err := json.Marshal(at)
 	if err != nil {
 		return err
@@ -195,105 +191,4 @@ func (s *Spool) Size() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.bytes
-}
-
-// Deliver sends the steps while fill adds them. If fill returns no error, it goes on for up to FlushTimeout.
-// If the directory is an old copy, it sends nothing, stops fill, and returns an error.
-func (s *Spool) Deliver(ctx context.Context, c *client.Client, log *slog.Logger, fill func(context.Context) error) error {
-	sender := c.NewSender(s.Source)
-	defer sender.Close()
-	sending, stopSending := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopSending()
-	ctx, stopFilling := context.WithCancel(ctx)
-	defer stopFilling()
-	var sent sync.WaitGroup
-	var outdated error
-	sent.Go(func() {
-		defer stopFilling()
-		if outdated = s.checkCurrent(sending, c, log); outdated == nil {
-			s.deliver(sending, sender, log)
-		}
-	})
-	err := fill(ctx)
-	if err == nil {
-		s.change(func() { s.finished = true })
-		defer time.AfterFunc(FlushTimeout, stopSending).Stop()
-	} else {
-		stopSending()
-	}
-	if sent.Wait(); err == nil && sending.Err() != nil {
-		log.Warn("the cluster has not taken all batches; they stay in the spool until the next start")
-	}
-	return cmp.Or(outdated, err)
-}
-
-// deliver sends the batches in order, so that each one's progress is true. It returns once the last has been acknowledged, or ctx ends.
-func (s *Spool) deliver(ctx context.Context, sender *client.Sender, log *slog.Logger) {
-	for ctx.Err() == nil {
-		s.mu.Lock()
-		n, waiting, heartbeat, finished := s.first, s.first < s.next, s.heartbeat, s.finished
-		if !waiting {
-			s.heartbeat = nil
-		}
-		s.mu.Unlock()
-		switch {
-		case waiting:
-			s.deliverStep(ctx, sender, n, log)
-		case finished:
-			return
-		case heartbeat != nil:
-			send(ctx, sender, heartbeat, log)
-		default:
-			select {
-			case <-s.changed:
-			case <-ctx.Done():
-			}
-		}
-	}
-}
-
-func (s *Spool) deliverStep(ctx context.Context, sender *client.Sender, n uint64, log *slog.Logger) {
-	batch, size, err := s.read(n, new(Checkpoint))
-	switch {
-	case errors.Is(err, errDamaged), errors.Is(err, fs.ErrNotExist):
-		log.Error("a spooled batch is lost; the cluster will mark its time, since its number is missing", "reason", err)
-	case err != nil:
-		log.Warn("reading the spool", "reason", err)
-		wait.For(ctx, retryAfter)
-		return
-	case !send(ctx, sender, batch, log):
-		return
-	}
-	// The step before is kept until now, since it may have been the newest.
-	_ = os.Remove(s.path(n - 1)) // If it stays, it is sent again after a restart, as a duplicate.
-	s.change(func() { s.first, s.bytes = n+1, s.bytes-size })
-}
-
-// send reports whether the cluster has a batch, or else word that its records are lost.
-func send(ctx context.Context, sender *client.Sender, batch []byte, log *slog.Logger) bool {
-	b, err := wire.Parse(batch)
-	if err != nil {
-		panic(fmt.Sprintf("BUG: a batch with a right checksum does not parse: %v", err))
-	}
-	wire.Restamp(batch, b.CompleteBefore, time.Now().UnixNano())
-	outcome := sender.Send(ctx, batch)
-	switch code := api.CodeOf(outcome.Err); {
-	case outcome.Fate == client.Late && b.Requests:
-		log.Warn("some requests came after their windows had closed; if the proxy buffers its log, raise --delay", "closed_before", outcome.ClosedBefore)
-	case outcome.Fate.Stored(), code == api.CodeConflict: // A conflict is with the word that was sent in its place before a crash.
-	case (code == api.CodeExpired || code == api.CodeInvalid) && b.Flows > 0:
-		log.Error("the cluster will never take a batch, so its records are reported as lost", "records", b.Flows, "reason", outcome.Err)
-		return send(ctx, sender, new(wire.Encoder).AppendLog(nil, wire.Header{
-			Source: string(b.Source), Run: string(b.Run), Seq: b.Seq, CompleteBefore: b.CompleteBefore, Last: b.Last,
-			Lost: b.Lost + uint64(b.Flows), WatchingSince: b.WatchingSince, Blind: string(b.Blind),
-		}, nil), log)
-	case code == api.CodeExpired:
-	default:
-		if ctx.Err() == nil {
-			log.Warn("sending a batch", "reason", outcome.Err)
-		}
-		wait.For(ctx, retryAfter)
-		return false
-	}
-	return true
 }

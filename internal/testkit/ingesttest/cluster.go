@@ -39,8 +39,9 @@ type Attempt struct {
 	Events []api.Event
 	// EventsOnly is a lease request's.
 	EventsOnly bool
-	// Log says that a batch is one of an access log.
-	Log bool
+	// Log says that a batch is one of an access log, which has Requests.
+	Log      bool
+	Requests []wire.Request
 }
 
 // A Source is what the cluster has taken from one sender.

@@ -72,7 +72,7 @@ func must(err error) {
 func flowAttempt(node int, data []byte) Attempt {
 	batch, err := wire.Parse(data)
 	must(err)
-	return Attempt{Node: node, Kind: api.FlowSource, Header: batch.Header(), Flows: batch.AppendFlows(nil), Log: batch.Requests}
+	return Attempt{Node: node, Kind: api.FlowSource, Header: batch.Header(), Flows: batch.AppendFlows(nil), Log: batch.Requests, Requests: batch.AppendRequests(nil)}
 }
 
 func answer(w http.ResponseWriter, reply wire.Reply, ok bool, body any) {
