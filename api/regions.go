@@ -183,6 +183,10 @@ type RegionFlows struct {
 // LeaseRecordPath gives a LeaseRecord. Its parameters are the range's, where since defaults to 24h, and after.
 const LeaseRecordPath = "/v1/leases/export"
 
+// LeasedRoleID begins the ID of a claim in a [LeaseRecord] which says only from when a service has been leased as a middlebox.
+// It is on the service's route to itself, from SharedPort to port 1 for a proxy, or 2 for a gateway.
+const LeasedRoleID = "role:"
+
 // A LeaseRecord is a page of the owners and routes that a cluster went by, as the requests of one source of claims.
 // Each counts from when it took effect. Another region's service is named region:REGION/SERVICE.
 type LeaseRecord struct {

@@ -145,6 +145,21 @@ func TestAPortThatOnlyAJobCallsPagesThoughOlderHistoryLacksIt(t *testing.T) {
 	wantPages(t, "its next run fails", s.repeat(4, outage.Window{OpenPorts: []uint16{80}, Flows: signal(failed, row("web", 20, 0))}).ranked("db"), "db")
 }
 
+func TestACallerThatNeverGotThroughInHistoryWithNoPortsPagesOnlyAtAPortThatAnswers(t *testing.T) {
+	for port, want := range map[uint16][]string{9187: nil, 80: {"db"}} {
+		failed := row("scraper", 10, 10)
+		s := new(scene).repeat(60, outage.Window{Portless: true, Flows: signal(failed, row("web", 20, 0))})
+		wantPages(t, "before the upgrade", s.ranked("db"))
+		failed.Port = port
+		wantPages(t, "after it", s.repeat(4, outage.Window{OpenPorts: []uint16{80}, Flows: signal(failed, row("web", 20, 0))}).ranked("db"), want...)
+	}
+	s := new(scene).repeat(60, outage.Window{Portless: true, Flows: signal(row("web", 20, 0))})
+	all := s.repeat(4, outage.Window{Portless: true, Flows: signal(row("new", 10, 10), row("web", 20, 20))}).ranked("db")
+	if wantPages(t, "a known caller fails too", all, "db"); len(all) != 1 || len(all[0].Victims) != 2 {
+		t.Errorf("the outages are %+v", all)
+	}
+}
+
 func TestAnOutageAtAVirtualIPHasThePortThatItsCallsWereFor(t *testing.T) {
 	rejected := row("web", 20, 20)
 	rejected.RejectedAt, rejected.RejectedPort = "vip", 5432

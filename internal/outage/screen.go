@@ -129,7 +129,7 @@ func (s *Screen) Step(w *Window) *Screen {
 	next.openPorts = inserted(s.openPorts, w.OpenPorts...)
 	flows := w.Flows.sampled()
 	closed, known := next.closedPorts(flows)
-	if w.Finality == Final || known { // Such a port may be presumed to be open.
+	if w.Finality == Final || known || w.Portless && slices.ContainsFunc(flows, func(r Sample) bool { return r.Bad > 0 }) { // Such a port may be presumed to be open.
 		return nil
 	}
 	next.bounds = slices.Clone(s.bounds)

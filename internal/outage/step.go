@@ -22,6 +22,7 @@ func Step(s State, w *Window) (State, []Outage) {
 	if s.OpenPorts = inserted(s.OpenPorts, w.OpenPorts...); shares(w.OpenPorts, s.Presumed) {
 		s.Presumed = slices.DeleteFunc(slices.Clone(s.Presumed), func(port uint16) bool { return slices.Contains(w.OpenPorts, port) })
 	}
+	w = s.withStrangersAtClosedPorts(w)
 	presumed := s.presumedOpen(w)
 	s.OpenPorts, s.Presumed = inserted(s.OpenPorts, presumed...), inserted(s.Presumed, presumed...)
 	var ended []Outage

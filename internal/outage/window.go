@@ -173,6 +173,8 @@ type Window struct {
 	// More is how many later windows it stands for too. They are empty, or are counted as one.
 	More     hop.Window
 	Finality Finality
+	// Portless means that it may have flows of release 0.5.1 or earlier, which kept no ports.
+	Portless bool
 	// Partial means that it has yet to end.
 	Partial bool
 	// Early means that it is among the first of all history, so that no settled window may have shown its paths yet.

@@ -15,6 +15,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/tools/recompute"
 )
 
 func boundPages(t *testing.T, bytes, records, slice int) {
@@ -184,6 +185,31 @@ func TestARecordHasEveryOwnerThatARecomputationNeeds(t *testing.T) {
 		if got, _ := recorded(t, s, hop.At(hour), hop.At(at(60))); len(got) != 2 || !got[0].Sure.From.Equal(at(-30)) {
 			t.Errorf("for %s it has %+v", name, got)
 		}
+	}
+}
+
+func TestARecordHasTheRoleOfAMiddleboxThatHasNoAddressInItsRange(t *testing.T) {
+	s, long, now := &side{table: lease.NewTable(nil, "")}, second(0).UTC(), second(3*3600).UTC()
+	s.apply(&api.LeaseRequest{Source: "scheduler", Events: []api.Event{
+		{Kind: api.Acquire, Time: long, Address: host(1), Workload: "web", Service: "web"},
+		{Kind: api.Acquire, Time: long, Address: host(2), Workload: "gw", Service: "gw", Role: api.RoleGateway},
+		{Kind: api.Acquire, Time: long, End: long.Add(time.Minute), Address: host(3), Workload: "px", Service: "px", Role: api.RoleProxy},
+		{Kind: api.Route, Time: long, Service: "gw", Port: 80, Backend: "px", BackendPort: 80},
+		{Kind: api.Route, Time: long, Service: "px", Port: 80, Backend: "db", BackendPort: 80},
+	}})
+	page, refusal := Record(&s.view, s.table, hop.At(now), hop.At(now.Add(time.Minute)), "")
+	if refusal != nil || page.Next != "" {
+		t.Fatal(page, refusal)
+	}
+	m := recompute.New()
+	for _, request := range page.Requests {
+		for _, c := range request.Claims {
+			m.AddClaimFrom(request.Source, request.Scope, c, time.Time{})
+		}
+	}
+	m.AddFlow(api.Flow{Time: now, Src: netip.AddrPortFrom(host(1), 1), Dst: netip.AddrPortFrom(host(2), 80)})
+	if got := m.Result().Total().Edges; got[recompute.Edge{Caller: "web", Callee: "db", Via: recompute.Via("gw", "px")}] != 1 {
+		t.Errorf("the edges are %v", got)
 	}
 }
 

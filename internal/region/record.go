@@ -74,6 +74,9 @@ func Record(view *control.View, table *lease.Table, from, to hop.Time, after str
 	}
 	oldest := shard.RetentionOf(view).Start.Start().Add(-api.MaxRequestSpan) // The table keeps two hours more than retention.
 	r := recorder{table: table, from: max(from, oldest, 1), to: to, room: pageBytes, byNetwork: map[string][]api.Claim{}}
+	if after == "" {
+		r.addRoles()
+	}
 	next, err := r.fill(cursor)
 	if err != nil {
 		return nil, api.Errorf(api.CodeUnavailable, "%v", err)
@@ -128,6 +131,16 @@ func (r *recorder) fill(c recordCursor) (*recordCursor, error) {
 		return nil, err
 	}
 	return &recordCursor{Address: &last}, nil
+}
+
+// addRoles adds those of all middleboxes, since one may have no sure address in the range.
+func (r *recorder) addRoles() {
+	for _, t := range r.table.LeasedRoles(r.from) {
+		if c := t.Claim(t.Backend); t.From < r.to {
+			c.ID = api.LeasedRoleID + strconv.Itoa(int(t.BackendPort))
+			r.byNetwork[""] = append(r.byNetwork[""], c)
+		}
+	}
 }
 
 // addSlice adds as much of one address's time as fits a page.

@@ -2,6 +2,7 @@ package lease
 
 import (
 	"maps"
+	"slices"
 	"strings"
 
 	"github.com/leasemap/leasemap/api"
@@ -89,10 +90,27 @@ func (t *Table) ownRoles(from hop.Time) (tenures map[hop.ServiceID][]RouteTenure
 		for _, role := range middleboxRoles {
 			p := hop.NewParty(s, role)
 			if since := t.roleSince(p); since != hop.Forever && !t.isCopy(s) {
-				tenure := RouteTenure{From: max(since, from), Until: hop.Forever, Backend: t.services.Name(s), Port: api.SharedPort, BackendPort: uint16(role)}
-				tenures[s], fingerprint = append(tenures[s], tenure), fingerprint+mix(uint64(p), uint64(since))
+				tenures[s], fingerprint = append(tenures[s], t.roleTenure(p, max(since, from))), fingerprint+mix(uint64(p), uint64(since))
 			}
 		}
 	}
 	return tenures, fingerprint
+}
+
+func (t *Table) roleTenure(p hop.Party, from hop.Time) RouteTenure {
+	return RouteTenure{From: from, Until: hop.Forever, Backend: t.services.Name(p.Service()), Port: api.SharedPort, BackendPort: uint16(p.Role())}
+}
+
+// LeasedRoles returns the tenure of a roleRoute, from a time on, for each role that any lease has given a service. It outlasts that lease.
+func (t *Table) LeasedRoles(from hop.Time) (tenures []RouteTenure) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for _, s := range slices.Sorted(maps.Keys(t.middleboxes)) {
+		for _, role := range middleboxRoles {
+			if p := hop.NewParty(s, role); t.roleSince(p) != hop.Forever {
+				tenures = append(tenures, t.roleTenure(p, max(t.roleSince(p), from)))
+			}
+		}
+	}
+	return tenures
 }

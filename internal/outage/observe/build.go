@@ -282,6 +282,9 @@ func (b *builder) add(p *collapse.Path, c *intendedPath, caller hop.Party, n out
 			b.addByPort(p, c, caller, n)
 		}
 	case hop.Witness: // A relay that only its callee's probe saw has not stopped.
+		if _, counted := b.relays[[2]hop.ServiceID{caller.Service(), p.Callee}]; counted && n.Bad > 0 {
+			return // Flows match its good witnesses, and only the failed ones have kept the row.
+		}
 		if caller.Middlebox() && n.Bad < n.Calls {
 			b.addFlows(p, c, caller, outage.Count{Calls: n.Calls - n.Bad})
 		} else if n.Bad < n.Calls && b.entersFromAfar(caller.Service(), c) { // The region that counts these sees no relay.

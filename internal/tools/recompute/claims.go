@@ -3,6 +3,7 @@ package recompute
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/leasemap/leasemap/api"
@@ -152,6 +153,10 @@ func (m *Map) AddClaimFrom(source string, scope api.Scope, c api.Claim, settledB
 	if at := (listener{c.Service, c.Port}); c.Port != 0 {
 		if c.Backend != "" {
 			r.backend = listener{c.Backend, c.BackendPort}
+		}
+		if strings.HasPrefix(c.ID, api.LeasedRoleID) && roleOfRoute(at, r.backend) != api.RoleService {
+			m.noteRole(party{c.Service, roleOfRoute(at, r.backend)}, c.Sure.From)
+			return
 		}
 		r.role = copiedRole(at, r.backend)
 		m.routeClaims[at] = m.routeClaims[at].with(r)

@@ -26,7 +26,14 @@ func fleetName(name string) string {
 
 // copiedRole returns the role that a route stands for: that of another region's service to itself, from the shared port to port 1 or 2.
 func copiedRole(at, backend listener) api.Role {
-	if at.port != api.SharedPort || backend.service != at.service || !copiedName.MatchString(at.service) {
+	if !copiedName.MatchString(at.service) {
+		return api.RoleService
+	}
+	return roleOfRoute(at, backend)
+}
+
+func roleOfRoute(at, backend listener) api.Role {
+	if at.port != api.SharedPort || backend.service != at.service {
 		return api.RoleService
 	}
 	return cmp.Or(map[uint16]api.Role{1: api.RoleProxy, 2: api.RoleGateway}[backend.port], api.RoleService)
