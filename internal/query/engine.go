@@ -10,6 +10,7 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/compat"
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/base/progress"
 	"github.com/leasemap/leasemap/internal/cluster/platform"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
@@ -93,6 +94,8 @@ type Engine struct {
 	recentBackends *recent[lent]
 	// unowned has the flows to other regions' addresses with no owner, by range.
 	unowned *recent[int64]
+	// farLeases has, by peer, the own services that are leased in its ranges.
+	farLeases *recent[[]hop.ServiceID]
 
 	// directories has the fleet's names, if this is a region.
 	directories directories
@@ -108,7 +111,7 @@ func New(cfg Config) *Engine {
 	return &Engine{
 		cfg: cfg, leased: leasedNames{index: &search.Index{}},
 		stops: newRecent[*stops](maxRecentStops, cfg.Resume), graphs: newRecent[graph](maxRecentGraphs, cfg.Resume),
-		unowned:        newRecent[int64](maxRecentUnowned, cfg.Resume),
+		unowned: newRecent[int64](maxRecentUnowned, cfg.Resume), farLeases: newRecent[[]hop.ServiceID](api.MaxRegions, cfg.Resume),
 		recentBackends: newRecent[lent](maxRecentBackends, cfg.Resume), allStops: newRecent[*Share](maxKeptStops, cfg.Resume),
 	}
 }

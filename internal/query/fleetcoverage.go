@@ -63,6 +63,8 @@ func (e *Engine) fleetCoverage(r *reading) api.Coverage {
 	unheard := r.unheardNotices()
 	w, notices = slices.Concat(w, regional, summarize(unheard)), append(notices, unheard...)
 	w.ofRetreat(r)
+	_, table := e.state()
+	w.ofStrayEdges(r, table)
 	w.ofUnknownServices(r)
 	r.warnOfLateFlows(&w)
 	w = append(w, r.verdicts.warnings...)

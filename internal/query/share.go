@@ -313,7 +313,7 @@ func (s *sharer) encode(part *shard.Part) []byte {
 
 // addRows adds a reading's parts as one, and the findings on them if those are wanted.
 func (s *sharer) addRows(r *reading, done func(*reading)) {
-	s.addUnowned(r, func() { s.addParts(r, done) })
+	s.addUnowned(r, func() { s.warnOfFarLeases(r, func() { s.addParts(r, done) }) })
 }
 
 func (s *sharer) addParts(r *reading, done func(*reading)) {

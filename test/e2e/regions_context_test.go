@@ -159,3 +159,20 @@ func TestCallsToAnotherRegionsUnownedAddressesCountAsUnattributed(t *testing.T) 
 		}
 	}
 }
+
+func TestAFilterByRegionNamesTheServicesThatAnotherRegionLeasesThere(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	all := startRegions(t, "east", "west")
+	join(all, 0)
+	east, west, s := all[0], all[1], newRegionScene(all)
+	s.lease(east, 0, "ledger", west.ip(99))
+	s.calls(1, east, "cart", west.ip(99), 0, 60, false)
+	s.send(60, all...)
+	for question, warns := range map[string]bool{"callee=*&callee_region=west": true, "callee_region=west": true, "callee=cart&callee_region=west": false, "callee_region=east": false, "callee=ledger": false} {
+		a := west.finalEdges(question + "&" + during(s.start, s.at(60)))
+		if said := warningOf(a.Coverage, api.WarnCountedElsewhere); strings.Contains(said, "addresses of west, as ledger.") != warns {
+			t.Errorf("of %s it says %q", question, said)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"net/netip"
+	"strings"
 	"testing"
 
 	"github.com/leasemap/leasemap/api"
@@ -57,5 +58,46 @@ func TestARouteToAGatewayInANetworkIsNotFollowedByAnotherRegionsRoutes(t *testin
 			wantRows(t, asked.name+": the callers of "+callee, got, want...)
 		}
 		checkExportedLeases(t, asked, &fleetHistory{start: s.start, flows: flows})
+	}
+}
+
+// East's balancers are drained to west. Its "gateway" leads where east's does, its "twin" does not, and its "api" is no gateway at all.
+func TestAnEdgeThatWasFollowedToTheWrongRegionsGatewayWarns(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	all := startRegions(t, "east", "west")
+	join(all, 0)
+	east, west, s := all[0], all[1], newRegionScene(all)
+	lease := func(in *region, n int, service string, role api.Role, backend string) netip.Addr {
+		s.events[in] = append(s.events[in], api.Event{Kind: api.Acquire, Time: s.start, Address: in.ip(n), Workload: service, Service: service, Role: role})
+		if backend != "" {
+			s.events[in] = append(s.events[in], api.Event{Kind: api.Route, Time: s.start, Service: service, Port: 443, Backend: backend, BackendPort: 443})
+		}
+		return in.ip(n)
+	}
+	lease(east, 80, "twin", api.RoleGateway, "stock")
+	lease(east, 81, "api", api.RoleGateway, "stock")
+	cases := []struct {
+		caller, next string
+		far          netip.Addr
+		warns        bool
+	}{
+		{"web", "gateway", west.host("gateway"), false},
+		{"cart", "twin", lease(west, 80, "twin", api.RoleGateway, "checkout"), true},
+		{"kiosk", "api", lease(west, 81, "api", api.RoleService, ""), true},
+	}
+	for i, c := range cases {
+		balancer := lease(east, 90+i, "to-"+c.next, api.RoleProxy, c.next)
+		s.calls(1, east, c.caller, balancer, 0, 60, false)
+		s.flows[east] = append(s.flows[east], api.Flow{Time: s.at(5), Src: netip.AddrPortFrom(balancer, 40_000), Dst: netip.AddrPortFrom(c.far, 443)})
+	}
+	s.send(60, all...)
+	for _, asked := range all {
+		for _, c := range cases {
+			a := asked.finalEdges("caller=" + c.caller + "&" + during(s.start, s.at(60)))
+			if said := warningOf(a.Coverage, api.WarnTargetUnknown); strings.Contains(said, "routes of "+c.next+" in east, but its relays went to west") != c.warns {
+				t.Errorf("%s gives %s the edges %q, and says %q", asked.name, c.caller, edgeRows(a), said)
+			}
+		}
 	}
 }

@@ -3,6 +3,7 @@ package lease
 import (
 	"iter"
 	"maps"
+	"net/netip"
 	"slices"
 	"strings"
 
@@ -181,4 +182,25 @@ func locate(name string) (stored, service string) {
 		return name, service
 	}
 	return "", name
+}
+
+// OwnServicesWithin returns, in order, the services that are no copies, and that the records in memory lease in some shared ranges.
+func (t *Table) OwnServicesWithin(prefixes []netip.Prefix) []hop.ServiceID {
+	ranges, found := make([]address.Address, len(prefixes)), map[hop.ServiceID]bool{}
+	for i, p := range prefixes {
+		ranges[i] = address.FromPrefix(address.Shared, p)
+	}
+	t.mu.RLock()
+	all, names := t.store.freeze(), t.services.Again()
+	t.mu.RUnlock()
+	for e := range all.events {
+		s := e.party.Service()
+		if s == hop.Unattributed || e.is(isRelease) || found[s] || strings.HasPrefix(names.Name(s), api.RegionPrefix) {
+			continue
+		}
+		if slices.ContainsFunc(ranges, func(r address.Address) bool { return r.Covers(e.addr) }) {
+			found[s] = true
+		}
+	}
+	return slices.Sorted(maps.Keys(found))
 }
