@@ -29,4 +29,6 @@ All that is stored for these is new in cluster version 9. Before both regions ha
 - With dated ranges, the new holder exported the old holder's copy as its own, and edges had names such as `region:north/region:west/ledger`. That gave rule 2.
 - Every notice of a conflict was copied at first. The fault test across regions then failed with `no-false-warning`, since those conflicts were in addresses that no other region knows. Now a region keeps the conflicts in its ranges apart, and only those are copied. Other notices name no address, and all are copied.
 
+**Against one cluster.** `TestRegionsGiveTheFinalEdgesAndNoticesOfOneCluster` sends one generated fleet to two regions and to a single cluster, with networks, gateways of one name, terms that end in the future, a range that moves, cuts, a late lease and a restore. Both its seeds fail on release 0.6.0's program, and pass now. Its gateways of one name have the same routes, since one cluster can't tell them apart.
+
 **Cost.** Up to 8 KB of notices for each peer in control's state, and a hash of the region's notices for each page. A change of forgotten ranges lists the copy again.
