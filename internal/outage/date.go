@@ -164,6 +164,23 @@ func (o *open) shift(cells []cell, now hop.Window) (first int, floor float64, ok
 	return n + first, floor, floor < worseShare && evidence >= conclusive && sum(cells[n+first:]).share() >= worseShare
 }
 
+// noteDeath marks as far worse an outage that had too great a share to shift, once nearly all its calls have failed for a minute.
+// It must have stood below that for long, so that a breaker which opens and closes is no new fault.
+func (o *open) noteDeath() {
+	n := len(o.Cells) - together
+	if n < standsAfter || o.Kind == Unrelayed || slices.ContainsFunc(o.Cells[n:], func(c cell) bool { return c.share() < maxLevel }) {
+		return
+	}
+	stood := o.Cells[n-standsAfter : n]
+	floor := max(sum(stood).share(), o.Usual)
+	hasDiedBefore := o.Worse >= stood[0].At || slices.ContainsFunc(stood[:len(stood)-together], func(c cell) bool {
+		return c.Bad == c.Calls && favours(c.Count, 1, floor) >= strong
+	})
+	if floor >= worseShare && floor < maxLevel && !hasDiedBefore && favours(sum(o.Cells[n:]), maxLevel, floor) >= conclusive {
+		o.Worse = o.Cells[n].At
+	}
+}
+
 // split ends an outage where its level has shifted, and goes on with its members in another. It reports whether it did.
 func (j *judging) split(o *open) bool {
 	if _, _, ok := o.shift(o.Cells, j.w.At); !ok || o.Kind == Unrelayed {

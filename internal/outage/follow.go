@@ -100,6 +100,7 @@ func (j *judging) follow(o *open) {
 	if j.split(o) {
 		return
 	}
+	o.noteDeath()
 	switch last := j.freeRecovered(o); {
 	case len(j.members(o.ID)) == 0:
 		j.end(o, Recovered, last)

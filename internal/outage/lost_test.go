@@ -139,3 +139,45 @@ func TestALogOfAnotherPortEndsNoOutageOfAPortThatAGatewayHasEjected(t *testing.T
 	s := new(scene).repeat(30, window(30, 0)).repeat(6, window(30, 30))
 	s.wantPageThroughout(t, "ejected", 60, func(int) outage.Window { return window(0, 0) })
 }
+
+func TestALogSparesNoPortWhoseEveryCallGetsAFailedAttempt(t *testing.T) {
+	window := func(attempts, bad int64) outage.Window {
+		relay, logged := atPort(5432, row("gateway", attempts, bad)), row("web", 200, 0)
+		relay.Relay, relay.RelayPort, logged.Via = true, 5432, "gateway"
+		relay.Behind = []outage.Entry{{Path: logged.Path, Calls: 30}}
+		w := outage.Window{Flows: signal(relay), Errors: signal(logged)}
+		if bad < attempts {
+			w.OpenPorts = []uint16{5432}
+		}
+		return w
+	}
+	well := func() *scene { return new(scene).repeat(30, window(30, 0)) }
+	s := well().repeat(2, window(30, 30))
+	s.wantPageThroughout(t, "dead", 30, func(int) outage.Window { return window(30, 30) })
+	s.wantPageThroughout(t, "ejected", 30, func(int) outage.Window { return window(0, 0) })
+	wantPages(t, "a copy is down, and calls are tried again", well().repeat(30, window(45, 15)).ranked("db"))
+	wantPages(t, "a copy is down, and the others are pooled", well().repeat(30, window(3, 3)).ranked("db"))
+}
+
+func TestAServiceThatDiesLongAfterACauseHasHurtItPages(t *testing.T) {
+	db := new(scene).flows(30, row("api", 50, 0)).flows(160, row("api", 50, 15))
+	hurt := func() *scene { return new(scene).flows(30, row("web", 50, 0)) }
+	dead := hurt().flows(150, row("web", 50, 15)).flows(10, row("web", 50, 50))
+	wantPages(t, "it dies", append(db.ranked("db"), dead.ranked("api")...), "db", "api")
+	breaks := hurt()
+	for range 8 {
+		breaks.flows(12, row("web", 50, 15)).flows(8, row("web", 50, 50))
+	}
+	wantPages(t, "its breaker opens and closes", append(db.ranked("db"), breaks.ranked("api")...), "db")
+	db = new(scene).flows(30, row("api", 50, 0)).flows(150, row("api", 50, 15)).flows(10, row("api", 50, 50))
+	wantPages(t, "its cause dies", append(db.ranked("db"), dead.ranked("api")...), "db")
+}
+
+func TestANewCallersCallsToAServicesLastAddressCountWhileItHasNoOther(t *testing.T) {
+	for port, want := range map[uint16][]string{8080: {"db"}, 22: nil} {
+		stale := atPort(port, row("web-v2", 100, 100))
+		stale.Released = true
+		s := new(scene).repeat(30, answering(mainPort, row("web", 100, 0))).repeat(5, outage.Window{NoAddress: true, Flows: signal(stale)})
+		wantPages(t, "a new caller", s.ranked("db"), want...)
+	}
+}

@@ -39,7 +39,7 @@ func (j *judging) countRelay(p *path, c *cell, row *Row) {
 	}
 	unwatched := row != nil && row.Unwatched && p.Carries != nil && j.w.missesSince(p.Carries.Relayed[len(p.Carries.Relayed)-1].At)
 	if c.Calls == 0 && p.Carries != nil && row != nil { // A request that got through went by a connection that is still open.
-		if logged := j.loggedBy(p.Caller); logged.Bad < logged.Calls && !j.logsOnlyOtherPorts(p, *c) {
+		if logged := j.loggedBy(p.Caller); logged.Bad < logged.Calls && !j.logsOnlyOtherPorts(p, *c) && !p.hasDeadPort() {
 			c.Calls = 1
 		}
 	}
@@ -156,10 +156,12 @@ func (j *judging) noteServed(p *path) {
 	case p.Logged.Calls > stretchCalls:
 		p.Logged = p.Logged.halved()
 	}
-	if j.logsOnlyOtherPorts(p, c) {
+	unlogged, _ := j.unloggedBehind(c)
+	if p.hasDeadPort() {
+		logged, unlogged = Count{}, c.Calls
+	} else if j.logsOnlyOtherPorts(p, c) {
 		logged = Count{}
 	}
-	unlogged, _ := j.unloggedBehind(c)
 	p.Logged, p.LoggedAt = p.Logged.plus(logged).plus(c.scaled(unlogged, c.Calls)), j.w.At
 }
 
@@ -170,6 +172,21 @@ func (j *judging) logsOnlyOtherPorts(relay *path, c cell) bool {
 	}
 	unlogged, all := j.unloggedBehind(c)
 	return unlogged > 0 && unlogged == all
+}
+
+// hasDeadPort reports whether a relay is that of one port among several, and has lately made a failed attempt for each new call, and no good one.
+// A line has no port, so good ones may all be those of another. Where copies are left, some attempt gets through or few are made.
+func (p *path) hasDeadPort() bool {
+	var attempts Count
+	var entries int64
+	for i := len(p.Cells) - 1; p.RelayPort != 0 && p.Hurt != nil && i >= 0 && entries < fewCalls; i-- {
+		c := &p.Cells[i]
+		attempts = attempts.plus(c.Count)
+		for k := 0; c.Relay != nil && k < len(c.Relay.Behind); k++ {
+			entries += c.Relay.Behind[k].Calls
+		}
+	}
+	return entries >= fewCalls && attempts.Bad == attempts.Calls && float64(attempts.Bad) >= maxLevel*float64(entries)
 }
 
 // errorsHaveEnded reports whether the last of the clients that a relay's log showed to be in an outage has left it, since its lines were last added.

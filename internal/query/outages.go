@@ -55,13 +55,43 @@ func (e *Engine) Outages(f OutageFilter, done func(*api.OutagesAnswer, *api.Erro
 			done(a, nil)
 			return
 		}
-		e.readInterrupted(r, func() {
-			if r.logs != nil {
+		e.readUnjudged(r, func() {
+			if r.logs != nil || len(r.late) > 0 {
 				a.Coverage = e.coverage(r)
 			}
 			done(a, nil)
 		})
 	})
+}
+
+// readUnjudged reads what an all-clear must warn of, since the judge has not seen it: replies that may have been errors, and late flows that failed.
+func (e *Engine) readUnjudged(r *reading, done func()) {
+	e.readInterrupted(r, func() {
+		if r.empty || r.budget.isScrape() || !r.mayHaveLateFlows() {
+			done()
+			return
+		}
+		p := r.plan
+		if p.selection = nil; p.question.AllCallers() && p.question.AllCallees() {
+			p.question.Kind = shard.Graph
+		}
+		e.readEach(r, []plan{p}, func(all []*reading) {
+			for _, late := range all[0].lateEdges() {
+				if late.Failed > 0 {
+					r.late = append(r.late, late.Pair.Caller())
+				}
+			}
+			done()
+		})
+	})
+}
+
+// mayHaveLateFlows reports whether some region that was asked for records has ever taken any.
+func (r *reading) mayHaveLateFlows() bool {
+	if r.merged != nil {
+		return slices.ContainsFunc(r.merged.replies, func(one reply) bool { return one.share != nil && one.share.HasLateFlows })
+	}
+	return r.view != nil && r.view.Fleet.LateFlows > 0
 }
 
 // readIncidents passes on the labels of a plan, and the ranked incidents in and around its range. Those around it may explain them.

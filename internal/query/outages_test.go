@@ -303,3 +303,25 @@ func TestAnIDThatIsCutShortIsNotSaidToBeWithdrawn(t *testing.T) {
 	a := outagesOf(t, engineOf(n), OutageFilter{ID: id[:len(id)-3]})
 	want(t, []any{a.Total, a.Withdrawn}, "[0 false]")
 }
+
+func TestNoAllClearHidesFailuresThatTheJudgeHasNotSeen(t *testing.T) {
+	warns := func(n *querytest.Node, callee string, code api.WarningCode) []bool {
+		f := Filter{Callee: callee, Range: Range{Since: time.Hour}}
+		failing := ask(t, func(done func(*api.FailingAnswer, *api.Error)) { engineOf(n).Failing(f, done) })
+		return []bool{hasCode(outagesOf(t, engineOf(n), OutageFilter{Filter: f}).Coverage, code), hasCode(failing.Coverage, code)}
+	}
+	n := newShop()
+	n.Control.Fleet.LateFlows = 200
+	failed := n.Add(0, ago(600), 100, "web", "checkout")
+	failed.Fail(100)
+	failed.Late = true
+	n.Add(0, ago(600), 100, "web", "cart").Late = true
+	open := hop.At(outagesOf(t, engineOf(n), OutageFilter{}).SettledBefore).Window()
+	n.Backlog = func(v *judge.View) {
+		v.Withheld = []observe.Withheld{{Name: observe.Name{Service: "checkout"}, At: open}}
+	}
+	for callee, warned := range map[string]string{"": "[true true]", "checkout": "[true true]", "cart": "[false false]"} {
+		want(t, warns(n, callee, api.WarnLateFlows), warned)
+		want(t, warns(n, callee, api.WarnLeasesPending), warned)
+	}
+}

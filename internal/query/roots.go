@@ -40,7 +40,7 @@ func (e *Engine) Failing(f Filter, done func(*api.FailingAnswer, *api.Error)) {
 		if len(going) > 0 {
 			finish()
 		} else {
-			e.readInterrupted(r, finish) // An all-clear needs to know of the replies that may have been errors.
+			e.readUnjudged(r, finish)
 		}
 	})
 }

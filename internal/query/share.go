@@ -96,6 +96,7 @@ type Share struct {
 	Findings         *Findings           `cbor:",omitempty"`
 	Outages          []outage.Ranked     `cbor:",omitempty"`
 	JudgeLag         hop.Window          `cbor:",omitempty"`
+	HasLateFlows     bool                `cbor:",omitempty"`
 	Stops            []SharedStops       `cbor:",omitempty"`
 	Relayers         []hop.ServiceID     `cbor:",omitempty"`
 	Behind           []SharedBehind      `cbor:",omitempty"`
@@ -176,7 +177,7 @@ func (e *Engine) shareAt(view *control.View, req *Request, budget *Budget, done 
 	case req.Selection != nil:
 		p.selection = req.Selection
 		e.readJudged(p, func(r *reading) {
-			s.share.Outages, s.share.JudgeLag = r.outages, r.judgeLag
+			s.share.Outages, s.share.JudgeLag, s.share.HasLateFlows = r.outages, r.judgeLag, r.mayHaveLateFlows()
 			s.addRows(r, func(r *reading) { e.readInterrupted(r, func() { finish(r) }) }) // Only their warning is shared.
 		})
 	case len(req.Behind) > 0:

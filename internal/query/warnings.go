@@ -11,6 +11,7 @@ import (
 	"github.com/leasemap/leasemap/internal/count/shard"
 	"github.com/leasemap/leasemap/internal/leases/control"
 	"github.com/leasemap/leasemap/internal/leases/lease"
+	"github.com/leasemap/leasemap/internal/outage"
 )
 
 // A warning that is always on teaches people to ignore it, so each of these lies
@@ -200,7 +201,26 @@ func (w *warnings) ofReading(r *reading) {
 			100*r.totals.Unattributed/r.totals.Flows, unattributedAdvice)
 	}
 	r.warnOfLateFlows(w)
+	w.ofWithheld(r)
 	*w = append(*w, r.verdicts.warnings...)
+}
+
+// ofWithheld warns an answer about outages of new callers' failures in open windows. The judge waits to see that those are no ghosts.
+func (w *warnings) ofWithheld(r *reading) {
+	if r.selection == nil || r.judgedBy == nil || r.empty {
+		return
+	}
+	var names []string
+	for _, held := range r.judgedBy.Withheld {
+		isOpen := held.At >= r.question.Settled && held.At < r.question.To
+		if isOpen && r.asksCallee(&outage.Record{}, r.view.Regions.StoredName(held.Name.Region, held.Name.Service)) {
+			names = append(names, held.Name.Service)
+		}
+	}
+	if len(names) > 0 {
+		w.add(api.WarnLeasesPending, "New callers' calls have failed in windows that are still open, among them some to %s. Those are outages unless a late lease moves them.",
+			strings.Join(head(slices.Compact(names), namedSources), ", "))
+	}
 }
 
 // ofReadiness names the first few callees that had no ready workloads, and counts the rest.
