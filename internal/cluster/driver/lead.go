@@ -1,6 +1,7 @@
 package driver
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/leasemap/leasemap/internal/cluster/health"
 	"github.com/leasemap/leasemap/internal/cluster/loop"
 	"github.com/leasemap/leasemap/internal/cluster/roster"
+	"github.com/leasemap/leasemap/internal/cluster/wal"
 )
 
 // steadyFor is how long a follower must have kept up before it is given back the lead.
@@ -215,6 +217,13 @@ func (r *replica) squeezed() bool {
 	return squeezed && roomy <= len(r.conf.Voters)/2
 }
 
+// roomyOthers returns the other voters that answer, and whose disks are not under pressure.
+func (r *replica) roomyOthers() []roster.StoreID {
+	return slices.DeleteFunc(slices.Clone(r.conf.Voters), func(id roster.StoreID) bool {
+		return id == r.driver.Store.ID || !r.answers(r.follower(id)) || r.follower(id).squeezed
+	})
+}
+
 // unfit reports whether this replica had better not lead.
 func (r *replica) unfit() bool {
 	d := r.driver
@@ -233,7 +242,7 @@ func (r *replica) uninformed() bool {
 }
 
 // passLead gives the lead to the member that should have it, once that one is
-// steady, and to anybody if this replica is unfit.
+// steady, and to anybody if this replica is unfit. A disk that is nearly full leads only if the group can't do without it.
 func (r *replica) passLead() {
 	d := r.driver
 	p, _ := d.View.Group(r.ID)
@@ -242,7 +251,11 @@ func (r *replica) passLead() {
 	case d.Now-r.lead.handoverAt < 2*loop.Second && r.lead.handoverAt != 0:
 	case r.unfit():
 		r.handOver()
-	case r.canTakeOver(preferred) && d.Now-r.follower(preferred).laggedAt >= steadyFor && d.peers.Get(preferred).Trusted(d.Now):
+	case errors.Is(r.wal.Pressure(), wal.ErrDiskFull) && len(r.roomyOthers()) > len(r.conf.Voters)/2:
+		if i := slices.IndexFunc(r.roomyOthers(), r.canTakeOver); i >= 0 {
+			r.transferTo(r.roomyOthers()[i])
+		}
+	case r.canTakeOver(preferred) && !r.follower(preferred).squeezed && d.Now-r.follower(preferred).laggedAt >= steadyFor && d.peers.Get(preferred).Trusted(d.Now):
 		r.transferTo(preferred)
 	}
 }

@@ -172,3 +172,20 @@ func TestADiskThatIsFreedToJustOverItsLimitKeepsItsReserve(t *testing.T) {
 	full.Disk.SetCapacity(0)
 	c.verify()
 }
+
+// Its leader would refuse bulk writes for good, since those refusals keep the disk from being exhausted.
+func TestALeaderWhoseDiskAloneIsNearlyFullHandsOver(t *testing.T) {
+	c := newCluster(t, 1, 3)
+	short := c.leaderOf(keeper)
+	short.Disk.SetCapacity(short.Disk.Used() + 300<<10)
+	for range 10 {
+		c.Run(3 * time.Second)
+		if leader := c.leaderOf(keeper); short.host.Pressure() == nil || leader == short || leader.host.Pressure() != nil {
+			t.Fatalf("%s leads with %v, and the short disk has %v", leader.Addr, leader.host.Pressure(), short.host.Pressure())
+		}
+	}
+	short.Disk.SetCapacity(0)
+	if c.Run(10 * time.Second); c.leaderOf(keeper) != short {
+		t.Error("the lead has not come back")
+	}
+}
