@@ -19,6 +19,9 @@ import (
 // maxGaps bounds those of a source with bounds of their own, which each request goes through. Further ones take all its scope.
 const maxGaps = 1024
 
+// A time that takes over manyDoubts is widened, if it grows or if its request has over fewTimes with its bounds.
+const manyDoubts, fewTimes = 1000, 4
+
 type gapCause uint8
 
 const (
@@ -61,14 +64,20 @@ func groupUnreported(req *api.LeaseRequest) (list []unreported) {
 
 // doubtUnwatched takes what a request says that its source has not seen.
 func (c *core) doubtUnwatched(s *leaseSource, r *leaseRequest) {
+	clip := func(span Span) Span { return Span{From: max(span.From, c.fixedFor(s)), To: min(span.To, r.Arrived)} }
 	open := func(cause gapCause, u unreported) {
-		if u.Span = (Span{From: max(u.Span.From, c.fixedFor(s)), To: min(u.Span.To, r.Arrived)}); u.Span.Empty() {
+		span, joined := clip(u.Span), clip(joinedWith(u, r.Unreported))
+		if span.Empty() {
 			return
 		}
 		if len(s.Gaps) >= maxGaps {
 			u.In = nil
 		}
-		c.openGap(s, cause, c.table.PlaceBounds(&r.Batch, u.In), u.Span)
+		in := c.table.PlaceBounds(&r.Batch, u.In)
+		if cause == unreportedGap && !c.beforeTurns() {
+			span = c.affordable(s, in, span, joined)
+		}
+		c.openGap(s, cause, in, span)
 	}
 	if c.lostTimeIsOpen(s) {
 		open(lostGap, unreported{Span: r.Unwatched})
@@ -78,6 +87,49 @@ func (c *core) doubtUnwatched(s *leaseSource, r *leaseRequest) {
 	for _, u := range r.Unreported {
 		open(unreportedGap, u)
 	}
+}
+
+// joinedWith returns the span of all times with the bounds of one, if a request has more than a few, and otherwise its own.
+func joinedWith(u unreported, all []unreported) Span {
+	joined, times := u.Span, 0
+	for _, other := range all {
+		if bytes.Equal(other.In, u.In) {
+			joined, times = Span{From: min(joined.From, other.Span.From), To: max(joined.To, other.Span.To)}, times+1
+		}
+	}
+	if times > fewTimes {
+		return joined
+	}
+	return u.Span
+}
+
+// affordable returns the time to doubt for an unreported one. Each piece of a gap takes a record for all that it hides.
+//
+// Invariant: where those are many, a gap that grows has one piece for each window, and a request has a few for the same bounds.
+func (c *core) affordable(s *leaseSource, in lease.Bounds, span, joined Span) Span {
+	news, wider := span, joined
+	if i := s.findGap(unreportedGap, in); i >= 0 {
+		news = s.Gaps[i].news(span)
+	}
+	if news.From > span.From {
+		wider.To = (wider.To - 1).Window().End()
+	}
+	if news.Empty() || wider == span || c.table.CountDoubts(s.Name, in, news.From, news.To) <= manyDoubts {
+		return span
+	}
+	return wider
+}
+
+func (s *leaseSource) findGap(cause gapCause, in lease.Bounds) int {
+	return slices.IndexFunc(s.Gaps, func(g gap) bool { return g.Cause == cause && bytes.Equal(g.In, in) })
+}
+
+// news leaves out the start of an unreported time that the gap has, since a source repeats such a time as it grows.
+func (g *gap) news(span Span) Span {
+	if known := g.Times.Within(span.From, span.To); g.Cause == unreportedGap && len(known) > 0 && known[0].From == span.From {
+		span.From = known[0].To
+	}
+	return span
 }
 
 // doubtUnsentTime follows the resync of a fresh run. Tenants may have come and gone since its predecessor's progress, however that stopped.
@@ -102,14 +154,12 @@ func (c *core) openGap(s *leaseSource, cause gapCause, in lease.Bounds, span Spa
 		s.LostTime = s.LostTime.With(span)
 		return c.replayLostTime(lease.Extent{}, s, span)
 	}
-	i := slices.IndexFunc(s.Gaps, func(g gap) bool { return g.Cause == cause && bytes.Equal(g.In, in) })
+	i := s.findGap(cause, in)
 	if s.Gaps = slices.Clone(s.Gaps); i < 0 {
 		i, s.Gaps = len(s.Gaps), append(s.Gaps, gap{Cause: cause, In: in})
 	}
 	g := &s.Gaps[i]
-	if known := g.Times.Within(span.From, span.To); cause == unreportedGap && len(known) > 0 && known[0].From == span.From {
-		span.From = known[0].To // A source repeats such a time as it grows.
-	}
+	span = g.news(span)
 	g.Times = g.Times.With(span)
 	return !span.Empty() && c.doubtGap(lease.Extent{}, s, g, span)
 }

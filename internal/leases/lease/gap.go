@@ -70,6 +70,12 @@ func (t *Table) DoubtGap(at Position, since Extent, source string, in Bounds, fr
 	return hides
 }
 
+// CountDoubts returns how many claims DoubtGap would add for all records.
+func (t *Table) CountDoubts(source string, in Bounds, from, until hop.Time) int {
+	claims, _ := t.doubtsOfGap(Extent{}, source, in, newPeriod(from, until))
+	return len(claims)
+}
+
 // WouldDoubt is DoubtGap for fixed time, and changes nothing.
 func (t *Table) WouldDoubt(source string, in Bounds, from, until hop.Time) bool {
 	_, hides := t.doubtsOfGap(Extent{}, source, in, newPeriod(from, until))
