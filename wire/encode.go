@@ -16,6 +16,8 @@ type Encoder struct {
 	sorted  []Flow
 	columns [columnCount][]uint32
 	writer  columnWriter
+	// asRelease051 gives every witness its mark.
+	asRelease051 bool
 	// These serve requests.
 	order   []timed
 	details [requestColumns][]uint32
@@ -131,6 +133,18 @@ func (e *Encoder) transpose(flows []Flow) {
 		c[srcPort][i], c[dstPort][i] = uint32(f.SrcPort), uint32(f.DstPort)
 		c[marks][i] = f.marks()
 	}
+	for i := 0; e.asRelease051 && i < len(flows); i++ {
+		c[marks][i] |= markIf(flows[i].Witness, MarkWitness)
+	}
+}
+
+// AsRelease051 returns the batch that release 0.5.1 made of the same records, or nil if that has the same checksum.
+// It differs in the marks of a translated witness that has failed.
+func AsRelease051(h Header, flows []Flow) []byte {
+	if !slices.ContainsFunc(flows, func(f Flow) bool { return f.Translated && f.Failed }) {
+		return nil
+	}
+	return (&Encoder{asRelease051: true}).Append(nil, h, flows)
 }
 
 // Restamp replaces a batch's CompleteBefore and Clock in place. They are not part of

@@ -22,8 +22,8 @@ var verdicts = map[api.Verdict]reply{
 var transcoders = sync.Pool{New: func() any { return new(flowTranscoder) }}
 
 func (s *server) postFlows(w http.ResponseWriter, r *http.Request, b *body) reply {
-	batch := b.data
-	if !strings.HasPrefix(r.Header.Get("Content-Type"), wire.ContentType) {
+	batch, isJSON := b.data, !strings.HasPrefix(r.Header.Get("Content-Type"), wire.ContentType)
+	if isJSON {
 		var refusal *api.Error
 		t := transcoders.Get().(*flowTranscoder)
 		batch, refusal = t.appendBatch(b.data[:0], b.data)
@@ -32,13 +32,24 @@ func (s *server) postFlows(w http.ResponseWriter, r *http.Request, b *body) repl
 			return refuse(refusal)
 		}
 	}
-	if h, err := wire.Parse(batch); err == nil && h.Clock > 0 {
-		wire.Restamp(batch, h.CompleteBefore, max(h.Clock, b.arrived(time.Unix(0, h.Clock)).UnixNano()))
+	h, err := wire.Parse(batch)
+	if err == nil && h.Clock > 0 {
+		h.Clock = max(h.Clock, b.arrived(time.Unix(0, h.Clock)).UnixNano())
+		wire.Restamp(batch, h.CompleteBefore, h.Clock)
+	}
+	var former []byte
+	if err == nil && isJSON && h.Uncounted > 0 && !h.Requests {
+		former = wire.AsRelease051(h.Header(), h.AppendFlows(nil))
 	}
 	fate, refusal := await(r.Context(), func(done func(wire.Reply, *api.Error)) {
 		s.Node.Ingest(batch, func(fate wire.Reply) { done(fate, fate.Err) })
 		b.release() // The node has its own copy, under its own bounds.
 	})
+	if former != nil && refusal != nil && refusal.Code == api.CodeConflict { // Its name is taken, so this can only show that it is a repeat.
+		fate, refusal = await(r.Context(), func(done func(wire.Reply, *api.Error)) {
+			s.Node.Ingest(former, func(fate wire.Reply) { done(fate, fate.Err) })
+		})
+	}
 	if fate.Forwarded {
 		w.Header().Set(forwardedHeader, "true")
 	}
