@@ -194,6 +194,37 @@ func TestErrorsWithNoBackendAreConfirmedUnlessTheyAreParked(t *testing.T) {
 	}
 }
 
+// The range that had a backend's address at its last answer had ended by then, so the address has had one owner since.
+func TestARequestIsParkedIfOnlyItsBackendsLastAnswerIsInDoubt(t *testing.T) {
+	c := start(t)
+	e := newEstate(c, 1, c.Now().Add(-time.Hour), time.Minute)
+	proxy, client, file := e.plots[5], e.plots[15], e.sources[4]
+	backend := &plot{address: netip.MustParseAddr("10.8.0.7"), source: e.sources[0]}
+	at := func(p *plot) netip.AddrPort { return netip.AddrPortFrom(p.address, 443) }
+	for minute := range 30 {
+		switch e.playCalls(); minute {
+		case 2:
+			file.silentUntil = e.now.Add(time.Hour)
+			file.events = append(file.events, api.Event{Kind: api.Release, Time: e.now.Add(time.Second), Prefix: everything, Workload: "office"})
+		case 8:
+			e.plots = append(e.plots, backend)
+			e.let(backend, e.now)
+		case 24:
+			e.sendBatch(api.FlowRequest{Requests: []api.Request{{Time: e.now, Src: at(client), Dst: at(proxy), Backend: at(backend), Status: 502, SilentSeconds: 20 * 60}}})
+		}
+	}
+	end := e.now.Add(-time.Minute)
+	e.wait(time.Minute)
+	file.silentUntil = time.Time{}
+	for range 20 {
+		e.playCalls()
+		e.wait(5 * time.Second)
+	}
+	if a := e.ask(e.began, end); !a.IsFinal() || len(a.Edges) != 1 || a.Edges[0].Callee != backend.tenant {
+		t.Errorf("the answer is final before %v, and has %+v", a.FinalBefore, a.Edges)
+	}
+}
+
 func TestWhatWasReadOfADraftIsNotTakenForFinal(t *testing.T) {
 	c := start(t)
 	e := newEstate(c, 1, c.Now(), 2*time.Second)

@@ -36,13 +36,15 @@ type doubter struct {
 	verdicts [][]lease.DoubtSpan
 }
 
-// use prepares d for the records in a period.
-func (d *doubter) use(o *owners, doubt Doubt, at lease.Position, p Period) {
+// use prepares d for the records in a period, whose owners may matter from some time before it.
+func (d *doubter) use(o *owners, doubt Doubt, at lease.Position, p Period, reach time.Duration) {
 	d.owners, d.at = o, at
+	ahead := p.From.Add(doubtsAhead)
+	p.From = min(p.From, max(p.From.Add(-reach), doubt.Oldest()))
 	if d.doubts == doubt.Doubts && d.table == o.table && p.within(d.during) == p && len(d.unlisted) < maxDoubted {
 		return
 	}
-	d.doubts, d.table, d.during = doubt.Doubts, o.table, Period{p.From.Floor(), min(doubt.Fixed, max(p.Until, p.From.Add(doubtsAhead)))}
+	d.doubts, d.table, d.during = doubt.Doubts, o.table, Period{p.From.Floor(), min(doubt.Fixed, max(p.Until, ahead))}
 	d.listed, d.unlisted, d.verdicts = slices.Grow(d.listed[:0], len(o.slots))[:len(o.slots)], map[address.Address]uint32{}, append(d.verdicts[:0], nil)
 	clear(d.listed)
 }

@@ -64,11 +64,12 @@ func (j *Joiner) Pick(p *Picker, batches Batches, during Period, doubt Doubt) er
 		*p = Picker{flows: map[string][]wire.Flow{}, requests: map[string][]wire.Request{}, sources: map[string]bool{}}
 	}
 	j.begin()
-	j.doubter.use(&j.owners, doubt, j.at.position, during)
 	err := batches.During(during)(func(b *wire.Batch, within Period) bool {
 		if b.Requests {
+			j.doubter.use(&j.owners, doubt, j.at.position, during, api.MaxRequestSpan)
 			j.pickRequests(p, b, within)
 		} else {
+			j.doubter.use(&j.owners, doubt, j.at.position, during, 0)
 			j.pickFlows(p, b, within)
 		}
 		return j.owners.err == nil
@@ -225,7 +226,7 @@ func (j *Joiner) Sum(batches Batches) ([]hop.Delta, error) {
 // SumCertain is Sum for the records in a period, with every end that is in doubt unattributed. It is slow,
 // and so is the joiner from then on.
 func (j *Joiner) SumCertain(batches Batches, during Period, doubt Doubt) ([]hop.Delta, error) {
-	j.doubter.use(&j.owners, doubt, j.at.position, during.within(Period{Until: doubt.Fixed}))
+	j.doubter.use(&j.owners, doubt, j.at.position, during.within(Period{Until: doubt.Fixed}), api.MaxRequestSpan)
 	j.owners.givenUp, j.owners.recent = &j.doubter, hop.Forever // No end is then taken from its slot.
 	defer func() { j.owners.givenUp = nil }()
 	return j.Sum(batches)
