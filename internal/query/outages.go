@@ -124,7 +124,10 @@ func (e *Engine) readIncidents(p plan, done func(*reading, []*incident)) {
 		}, func() {
 			e.askBehind(whole, far, func(more *reading) { // It asks only if a relay has changed meanwhile, or is in a record that only the wider selection has.
 				whole.include(min(behind.asOf, more.asOf), cmp.Or(behind.missing, more.missing))
-				rank(whole)
+				e.readFarReadiness(whole, func(use func()) {
+					use()
+					rank(whole)
+				})
 			})
 		})
 	})

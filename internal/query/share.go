@@ -39,16 +39,17 @@ type Request struct {
 	Unwalked bool `cbor:",omitempty"`
 
 	// Each of these asks for something else in place of the question's rows.
-	Selection *Selection      `cbor:",omitempty"`
-	StopsAt   []Place         `cbor:",omitempty"`
-	AllStops  bool            `cbor:",omitempty"`
-	Behind    []BrokenRelay   `cbor:",omitempty"`
-	Evidence  *EvidenceWanted `cbor:",omitempty"`
-	Search    *Search         `cbor:",omitempty"`
-	Holders   *HoldersWanted  `cbor:",omitempty"`
+	Selection *Selection        `cbor:",omitempty"`
+	StopsAt   []Place           `cbor:",omitempty"`
+	AllStops  bool              `cbor:",omitempty"`
+	Behind    []BrokenRelay     `cbor:",omitempty"`
+	Evidence  *EvidenceWanted   `cbor:",omitempty"`
+	Search    *Search           `cbor:",omitempty"`
+	Holders   *HoldersWanted    `cbor:",omitempty"`
+	Readiness []ReadinessWanted `cbor:",omitempty"`
 }
 
-// Version returns the cluster version of the request, and so of its share. Unwalked and AllStops need 9.
+// Version returns the cluster version of the request, and so of its share. Unwalked, AllStops and Readiness need 9.
 func (r *Request) Version() compat.Version { return shard.VersionOf(r.Question) }
 
 // Heavy reports whether a request is about more than a few services, or reads raw flows.
@@ -56,7 +57,7 @@ func (r *Request) Heavy() bool {
 	few := func(e End) bool {
 		return len(e.Names) > 0 && !slices.ContainsFunc(e.Names, func(name string) bool { return name == "" || strings.Contains(name, api.Wildcard) })
 	}
-	return r.Selection == nil && !r.AllStops && r.Search == nil && r.Holders == nil && len(r.StopsAt)+len(r.Behind) == 0 && (r.Evidence != nil || !few(r.Callers) && !few(r.Callees))
+	return r.Selection == nil && !r.AllStops && r.Search == nil && r.Holders == nil && len(r.StopsAt)+len(r.Behind)+len(r.Readiness) == 0 && (r.Evidence != nil || !few(r.Callers) && !few(r.Callees))
 }
 
 // An End is the services of some names or patterns in one region, or in any. The empty name matches all, as the zero End does.
@@ -105,6 +106,7 @@ type Share struct {
 	Evidence         []api.ExplainAnswer `cbor:",omitempty"`
 	Found            *api.ServicesAnswer `cbor:",omitempty"`
 	Holders          *api.HistoryAnswer  `cbor:",omitempty"`
+	Readiness        []Readiness         `cbor:",omitempty"`
 }
 
 // A SharedService says what an id of a Share stands for.
@@ -162,6 +164,10 @@ func (e *Engine) shareAt(view *control.View, req *Request, budget *Budget, done 
 	}
 	if req.Holders != nil {
 		done(e.shareHolders(req.Holders))
+		return
+	}
+	if len(req.Readiness) > 0 {
+		done(e.shareReadiness(req.Readiness))
 		return
 	}
 	s := &sharer{Engine: e, req: req}

@@ -116,21 +116,30 @@ func TestCallsToAddressesThatAnotherRegionReleasedAreTheirLastOwnersOutage(t *te
 	}
 }
 
-func TestAProxyThatDiesPagesThoughItsBackendRunsOnlyInAnotherRegion(t *testing.T) {
+func TestAProxyThatRefusesPagesUnlessItsBackendInAnotherRegionIsNotReady(t *testing.T) {
 	slowtest.SkipIfShort(t)
-	t.Parallel()
-	all := startRegions(t, "east", "west")
-	join(all, 0)
-	east, west, s := all[0], all[1], newRegionScene(all)
-	s.lease(west, 0, "ledger", west.ip(99))
-	s.events[east] = append(s.events[east], api.Event{Kind: api.Route, Time: s.start, Service: "proxy", Port: 443, Backend: "ledger"})
-	s.calls(5, east, "cart", east.host("proxy"), 0, 60, false)
-	s.calls(5, east, "proxy", west.ip(99), 0, 60, false)
-	s.calls(5, east, "cart", east.host("proxy"), 60, 120, true)
-	s.calls(5, west, "web", west.ip(99), 0, 120, false)
-	s.send(120, all...)
-	rows := slices.DeleteFunc(s.outageRows(west, during(s.start, s.at(120))), func(row string) bool { return !strings.Contains(row, "pages=true") })
-	wantRows(t, "the pages", rows, "proxy[east] failing from 60 pages=true: cart@east[] 300")
+	for isReady, want := range map[bool]string{true: "proxy[east] failing from 60 pages=true: cart@east[] 300", false: "ledger[east] failing from 60 pages=true: cart@east[proxy] 300"} {
+		t.Run(fmt.Sprint("ready=", isReady), func(t *testing.T) {
+			t.Parallel()
+			all := startRegions(t, "east", "west")
+			join(all, 0)
+			east, west, s := all[0], all[1], newRegionScene(all)
+			s.lease(west, 0, "ledger", west.ip(99))
+			s.events[east] = append(s.events[east], api.Event{Kind: api.Route, Time: s.start, Service: "proxy", Port: 443, Backend: "ledger"})
+			s.calls(5, east, "cart", east.host("proxy"), 0, 60, false)
+			s.calls(5, east, "proxy", west.ip(99), 0, 60, false)
+			s.calls(5, east, "cart", east.host("proxy"), 60, 120, true)
+			if isReady {
+				s.calls(5, west, "web", west.ip(99), 0, 120, false)
+			} else {
+				s.calls(5, west, "web", west.host("cart"), 0, 120, false)
+				s.events[west] = append(s.events[west], api.Event{Kind: api.Unready, Time: s.at(60), Service: "ledger"})
+			}
+			s.send(120, all...)
+			rows := slices.DeleteFunc(s.outageRows(west, during(s.start, s.at(120))), func(row string) bool { return !strings.Contains(row, "pages=true") })
+			wantRows(t, "the pages", rows, want)
+		})
+	}
 }
 
 // West's checkout is down for two minutes. Meanwhile east's cart is switched to east's own, or else it only backs off.

@@ -58,7 +58,7 @@ func (s *server) regionRoutes() []*route {
 			g := light
 			if request.Heavy() {
 				g = heavy
-			} else if request.Selection != nil {
+			} else if request.Selection != nil || len(request.Readiness) > 0 {
 				g = records
 			}
 			j := job{g, func(wanted context.Context, v *visit) reply { return s.share(wanted, v, &request) }}
