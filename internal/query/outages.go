@@ -35,7 +35,11 @@ func (e *Engine) Outages(f OutageFilter, done func(*api.OutagesAnswer, *api.Erro
 		done(nil, refusal)
 		return
 	}
-	e.readIncidents(p, func(r *reading, all []*incident) {
+	read := e.readIncidents
+	if f.ID != "" {
+		read = func(p plan, done func(*reading, []*incident)) { e.readIncident(p, old, f.ID, done) }
+	}
+	read(p, func(r *reading, all []*incident) {
 		a := &api.OutagesAnswer{Coverage: e.coverage(r), ConnectionsOnly: !r.hasLoggedPart()}
 		var picked []*incident
 		if f.ID == "" {
@@ -96,7 +100,22 @@ func (r *reading) mayHaveLateFlows() bool {
 
 // readIncidents passes on the labels of a plan, and the ranked incidents in and around its range. Those around it may explain them.
 func (e *Engine) readIncidents(p plan, done func(*reading, []*incident)) {
-	p.selection = &Selection{From: max(0, p.question.From-joinWithin), To: p.question.To + joinWithin}
+	e.readIncidentsUpTo(p, p.question.To, done)
+}
+
+// readIncident is readIncidents for the plan of one id's start. That one is ranked among all of its time, since its cause may go on as another.
+func (e *Engine) readIncident(p plan, old outageID, id string, done func(*reading, []*incident)) {
+	e.readIncidents(p, func(r *reading, all []*incident) {
+		if in := old.successor(id, all); in != nil && cmp.Or(in.until, r.now.Window()) > p.question.To+joinWithin {
+			e.readIncidentsUpTo(p, cmp.Or(in.until, r.now.Window()), done)
+		} else {
+			done(r, all)
+		}
+	})
+}
+
+func (e *Engine) readIncidentsUpTo(p plan, to hop.Window, done func(*reading, []*incident)) {
+	p.selection = &Selection{From: max(0, p.question.From-joinWithin), To: to + joinWithin}
 	far := farVictims{}
 	rank := func(r *reading) {
 		r.addFarVictims(far)

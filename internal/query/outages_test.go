@@ -325,3 +325,13 @@ func TestNoAllClearHidesFailuresThatTheJudgeHasNotSeen(t *testing.T) {
 		want(t, warns(n, callee, api.WarnLeasesPending), warned)
 	}
 }
+
+func TestAnOutageHasTheSameCauseByItsIDAsInTheList(t *testing.T) {
+	n := newShop()
+	mild, worse := recorded("checkout", outage.FailedFlows, 7200, 600, "cart"), recorded("checkout", outage.FailedFlows, 600, 0, "cart")
+	mild.Ending, worse.Began = outage.Shifted, mild.Since
+	n.Records = []outage.Record{mild, recorded("cart", outage.FailedFlows, 7190, 0, "web"), worse}
+	listed := outagesOf(t, engineOf(n), OutageFilter{Filter: Filter{Callee: "cart"}})
+	want(t, showOutages(listed), "[cart 7190-0 100/100 critical victims=1 by[checkout];]")
+	want(t, showOutages(outagesOf(t, engineOf(n), OutageFilter{ID: listed.Outages[0].ID})), fmt.Sprint(showOutages(listed)))
+}
