@@ -19,6 +19,9 @@ import (
 // steadyFor is how long a follower must have kept up before it is given back the lead.
 const steadyFor = 2 * loop.Second
 
+// A leader's disk is often full only for a moment, so it hands over after fullFor.
+const fullFor = 10 * loop.Second
+
 // stalledAfter is longer than a sender waits for its write.
 const stalledAfter = 5 * loop.Second
 
@@ -33,6 +36,7 @@ type leadership struct {
 	pace, nextPace uint64
 	committedAt    loop.Tick // When the commit index last moved, or had no entry to move to.
 	handoverAt     loop.Tick
+	roomAt         loop.Tick // When its disk was last not nearly full.
 	changeAt       loop.Tick // When the configuration change now under way was proposed, or 0.
 	reporting      bool
 	// reach is the furthest that a follower has come, and reachedAt is when.
@@ -107,7 +111,7 @@ func (r *replica) noteRole() {
 		r.abandonPending()
 		r.ledTerm = s.GetTerm()
 		r.lead = &leadership{
-			term: s.GetTerm(), since: r.driver.Now, followers: map[roster.StoreID]*follower{}, pace: r.Hard.Commit, nextPace: r.Hard.Commit,
+			term: s.GetTerm(), since: r.driver.Now, roomAt: r.driver.Now, followers: map[roster.StoreID]*follower{}, pace: r.Hard.Commit, nextPace: r.Hard.Commit,
 		}
 	}
 	r.state, r.leader, r.stalled = s.RaftState, roster.StoreID(s.Lead), false
@@ -247,11 +251,14 @@ func (r *replica) passLead() {
 	d := r.driver
 	p, _ := d.View.Group(r.ID)
 	preferred := d.View.Stores(p.Replicas)[0]
+	if !errors.Is(r.wal.Pressure(), wal.ErrDiskFull) {
+		r.lead.roomAt = d.Now
+	}
 	switch {
 	case d.Now-r.lead.handoverAt < 2*loop.Second && r.lead.handoverAt != 0:
 	case r.unfit():
 		r.handOver()
-	case errors.Is(r.wal.Pressure(), wal.ErrDiskFull) && len(r.roomyOthers()) > len(r.conf.Voters)/2:
+	case d.Now-r.lead.roomAt >= fullFor && len(r.roomyOthers()) > len(r.conf.Voters)/2:
 		if i := slices.IndexFunc(r.roomyOthers(), r.canTakeOver); i >= 0 {
 			r.transferTo(r.roomyOthers()[i])
 		}

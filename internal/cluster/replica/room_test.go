@@ -178,6 +178,7 @@ func TestALeaderWhoseDiskAloneIsNearlyFullHandsOver(t *testing.T) {
 	c := newCluster(t, 1, 3)
 	short := c.leaderOf(keeper)
 	short.Disk.SetCapacity(short.Disk.Used() + 300<<10)
+	c.Run(10 * time.Second)
 	for range 10 {
 		c.Run(3 * time.Second)
 		if leader := c.leaderOf(keeper); short.host.Pressure() == nil || leader == short || leader.host.Pressure() != nil {
