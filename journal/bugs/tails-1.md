@@ -8,6 +8,6 @@
 
 **Fix.** A pod's lone SYN also fails if every node that saw it has none, since the answer would have come back through those.
 
-**Cost.** In a gap, a lone SYN that the gap's own node saw, or that is not from a pod or is to a node's address, still counts as good, with the notice.
+**Cost.** In a gap, a lone SYN that the gap's own node saw, or that is not from a pod or is to a node's address, is a witness, since [tails-17](tails-17.md).
 
 **Test.** `TestALoneSYNFailsWhileEventsAreMissingOnlyIfItsNodeLacksNone` in `internal/tools/records`.

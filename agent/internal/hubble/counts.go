@@ -1,17 +1,10 @@
 package hubble
 
 import (
-	"context"
-	"fmt"
-	"strconv"
 	"time"
-
-	"github.com/leasemap/leasemap/internal/base/wait"
 )
 
 // The stream has no word of an event that a node holds back, or that its datapath never made. Its count of events shows when there may be one.
-
-const settingsEvery = 10 * time.Second
 
 // A sample is a node's count of events, in the list that was asked for at some time.
 type sample struct {
@@ -26,30 +19,12 @@ type nodeCounts struct {
 	Held [2]int64 `json:"held"`
 	// Limit is the least that has been set since its Cilium agent started, which reads its settings only then.
 	Limit limit `json:"limit,omitempty"`
+	// Hiding is what the settings may have hidden when it started.
+	Hiding hiding `json:"hiding,omitzero"`
 }
 
 // A limit is the number of events in a second from which the datapath may drop some with no report, or 0 for none.
 type limit uint64
-
-// limitOf returns the least that any node may have. With a kind of event turned off, any number may be missing.
-func limitOf(settings Settings) (least limit, blind string) {
-	const rateKey, hides = "bpf-events-default-rate-limit", "Cilium's setting %s is %.20q on some nodes, so Hubble may miss calls"
-	for _, key := range [...]string{"bpf-events-trace-enabled", "bpf-events-drop-enabled"} {
-		for _, value := range settings[key] {
-			if on, _ := strconv.ParseBool(value); !on && value != "" {
-				return 0, fmt.Sprintf(hides, key, value)
-			}
-		}
-	}
-	for _, value := range settings[rateKey] {
-		rate, err := strconv.ParseUint(value, 0, 64)
-		if err != nil && value != "" {
-			return 0, fmt.Sprintf(hides, rateKey, value)
-		}
-		least = least.tighter(limit(rate))
-	}
-	return least, ""
-}
 
 func (l limit) tighter(other limit) limit {
 	if l == 0 || other == 0 {
@@ -88,23 +63,4 @@ func (p *progress) heldSeconds() map[int64]bool {
 		}
 	}
 	return held
-}
-
-// readSettings follows Cilium's settings until ctx ends. The last that were read stand while they can't be.
-func (f *follower) readSettings(ctx context.Context) {
-	for running, known := f.Settings != nil, false; running; running = wait.For(ctx, settingsEvery) {
-		asking, cancel := context.WithTimeout(ctx, answerTimeout)
-		settings, err := f.Settings(asking)
-		if cancel(); err != nil && ctx.Err() == nil {
-			f.Log.Warn("can't read Cilium's settings", "reason", err)
-		}
-		f.mu.Lock()
-		if err == nil {
-			known = true
-			f.progress.limit, f.progress.blind = limitOf(settings)
-		} else if !known {
-			f.progress.blind = "Cilium's settings can't be read, so it may drop events with no report"
-		}
-		f.mu.Unlock()
-	}
 }

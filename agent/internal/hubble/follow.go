@@ -76,6 +76,8 @@ type follower struct {
 	held  int
 	// hangUp ends the present stream.
 	hangUp context.CancelCauseFunc
+	// nodeStarted has the settings read again.
+	nodeStarted chan struct{}
 }
 
 // Run follows Relay until ctx ends. The source does not end then, so that windows wait for what the next run replays.
@@ -101,6 +103,7 @@ func open(cfg Config, now int64) (_ *follower, err error) {
 		return nil, err
 	}
 	f.mesh = mesh{given: cfg.CiliumCluster, likely: cfg.Cluster, own: cfg.CiliumCluster}
+	f.nodeStarted = make(chan struct{}, 1)
 	f.run = f.spool.NextRun(time.Unix(0, now))
 	f.progress = progress{patience: int64(cfg.Patience), log: cfg.Log, started: now, lost: f.saved.Unsent}
 	if !f.saved.Watched.IsZero() {
@@ -122,7 +125,7 @@ func (f *follower) follow(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	reading.Go(func() { f.read(ctx) })
-	reading.Go(func() { f.readSettings(ctx) })
+	reading.Go(func() { f.readSettings(ctx, func() int64 { return time.Now().UnixNano() }) })
 	var nextClosing time.Time
 	for pause, running := interval, true; running; {
 		running = wait.For(ctx, pause)
@@ -255,7 +258,12 @@ func (f *follower) takeList(nodes []records.RelayNode, asked, now int64) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.mesh.learn(names)
-	f.progress.takeList(slices.DeleteFunc(nodes, func(n records.RelayNode) bool { return f.mesh.isForeign(n.Name) }), asked, now)
+	if f.progress.takeList(slices.DeleteFunc(nodes, func(n records.RelayNode) bool { return f.mesh.isForeign(n.Name) }), asked, now) {
+		select {
+		case f.nodeStarted <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // step spools the flows that have been decided. Unless it is closing, those are only the newest handshakes.
@@ -295,7 +303,9 @@ func (f *follower) step(now int64, closing bool) error {
 	if v.dating.Time != 0 {
 		flows = append([]wire.Flow{v.dating}, flows...)
 	}
-	v.Lost, v.Blind = v.Lost+missed.Lost, cmp.Or(v.Blind, missed.Blind)
+	if v.Lost, v.Blind = v.Lost+missed.Lost, cmp.Or(v.Blind, missed.Blind); v.atSocket {
+		v.Blind = cmp.Or(v.Blind, api.BlindToRefusals)
+	}
 	return f.commit(flows, watched, v)
 }
 

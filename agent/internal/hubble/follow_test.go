@@ -54,7 +54,9 @@ func TestEachFaultCostsOnlyWhatItMust(t *testing.T) {
 		"a trickle that Relay holds up": {fault: func(s *scene, _ *simulatedNode) { s.nodes[1].every, s.nodes[2].every = 1<<30, 1<<30; s.play(60) }},
 		"a new node":                    {fault: func(s *scene, _ *simulatedNode) { s.addNode("new").cutUntil = s.after(2) }},
 		"Relay restarts":                {fault: func(s *scene, _ *simulatedNode) { s.restartRelay(3) }},
-		"the agent restarts":            {fault: func(s *scene, _ *simulatedNode) { s.restartAgent(200); s.play(200) }},
+		"the agent restarts":            {fault: func(s *scene, _ *simulatedNode) { s.restartAgent(17) }},
+		// Its inputs are those of a stop in which a node came and went.
+		"the agent is away for long": {func(s *scene, _ *simulatedNode) { s.restartAgent(200); s.play(200) }, false, true},
 		"a quiet node's events overtake a list": {fault: func(s *scene, n *simulatedNode) {
 			for i := range 12 {
 				s.addNode(fmt.Sprint("busy-", i))

@@ -24,6 +24,8 @@ const (
 	maxHold = int64(2 * time.Minute)
 	// maxBackdating bounds how far back a notice reaches.
 	maxBackdating = int64(time.Hour)
+	// briefestNode is the least time for which a node is taken to have events. Relay has no word of one that it no longer lists.
+	briefestNode = int64(20 * time.Second)
 	// replayStart is how soon after a replay begins a node reports that it read past its buffer's oldest event.
 	replayStart = int64(5 * time.Second)
 )
@@ -55,6 +57,8 @@ type node struct {
 	through, heard int64
 	// met is when this run first heard of it, if no earlier run had.
 	met int64
+	// started is when its Cilium agent did, by the last list, or 0.
+	started int64
 	// latest is the time of the event that came last, and replayed is when a replay last began.
 	latest, replayed int64
 	// resuming says that its stream may have broken, and unproven that it then went on from past Proven.
@@ -79,9 +83,11 @@ type progress struct {
 	patience int64
 	log      *slog.Logger
 
-	// limit is Cilium's, and blind says why its settings may leave any call with no event.
-	limit limit
-	blind string
+	// These are from Cilium's settings, which last hid nothing at clearAt. Unread says that they have never been read.
+	limit            limit
+	hidden           hidingSpan
+	clearAt          int64
+	atSocket, unread bool
 	// addresses has the nodes' names by their addresses. It is replaced, never changed.
 	addresses map[wire.Addr]string
 
@@ -95,9 +101,9 @@ type progress struct {
 	// pending waits for reportDelay, oldest first.
 	pending []snapshot
 
-	// lost and earliest are for the next verdict.
-	lost     bool
-	earliest wire.Flow
+	// These are for the next verdict. Unlisted says that a node may have come and gone unseen.
+	lost, unlisted bool
+	earliest       wire.Flow
 }
 
 // A snapshot is how far the events had come at some moment of a stream.
@@ -118,6 +124,8 @@ type verdict struct {
 	dating wire.Flow
 	// stalled says that only a new stream may bring some node's events.
 	stalled bool
+	// atSocket says that a call to a Service with no backend may leave no event.
+	atSocket bool
 }
 
 // node finds a node by either of its names. In the cluster called default, only its events have the cluster's name in front.
@@ -147,10 +155,12 @@ func nextWindow(now int64) int64 { return (now/window + 1) * window }
 
 // open takes the start of a stream, with the nodes that its first message names.
 func (p *progress) open(names []string, now int64) {
+	heard := p.contact
 	p.following, p.opened, p.contact, p.pending = true, now, now, nil
 	for _, n := range p.nodes {
-		n.through, n.resuming, n.seen = p.closed, true, nil
+		n.through, n.resuming, n.seen, heard = p.closed, true, nil, max(heard, n.Alive)
 	}
+	p.unlisted = p.unlisted || p.closed != 0 && now-cmp.Or(heard, p.closed) > briefestNode
 	if p.closed == 0 {
 		p.closed = nextWindow(now)
 		for _, name := range names {
@@ -247,7 +257,8 @@ func (p *progress) lose(name string, from wire.Flow, cause string, now int64) {
 }
 
 // takeList takes Relay's list of nodes, which was asked for at some time. It is nil if Relay gave none.
-func (p *progress) takeList(list []records.RelayNode, asked, now int64) {
+// Started says that it has a node's start that is new to this run.
+func (p *progress) takeList(list []records.RelayNode, asked, now int64) (started bool) {
 	var total uint64
 	for _, listed := range list {
 		total += listed.Seen
@@ -269,7 +280,13 @@ func (p *progress) takeList(list []records.RelayNode, asked, now int64) {
 		}
 		if n.Alive != 0 && now-int64(listed.Uptime) > n.Alive {
 			p.gap(name, n.Proven.Record, "its Cilium agent restarted", now)
-			n.seen, n.Limit = nil, 0
+			n.seen, n.Limit, n.Hiding, n.started = nil, 0, hiding{}, 0
+		}
+		if n.started == 0 {
+			n.started, started = now-int64(listed.Uptime), true
+		}
+		if n.started <= p.hidden.until {
+			n.Hiding = n.Hiding.worse(p.hidden.of(n.started))
 		}
 		// A buffer that has yet to fill has replayed all that it ever had.
 		n.Alive, n.unproven = max(asked, now-int64(listed.Uptime)), n.unproven && listed.Overwriting
@@ -284,6 +301,7 @@ func (p *progress) takeList(list []records.RelayNode, asked, now int64) {
 			p.gap(name, n.Proven.Record, "its buffer does not reach back to where its stream broke", now)
 		}
 	}
+	return started
 }
 
 // takeCount tells a quiet node from one whose events don't come. Busy says that some node has had an event since the last list.
@@ -308,11 +326,14 @@ func (p *progress) judge(now int64, closing bool) verdict {
 	v.complete, v.stalled = p.await(now)
 	var lacking, skewed []string
 	for name, n := range p.nodes {
-		if v.unsure = max(v.unsure, n.GapEnd, n.SkewEnd); n.GapEnd > p.closed {
+		switch v.unsure = max(v.unsure, n.GapEnd, n.SkewEnd); {
+		case n.GapEnd > p.closed:
 			lacking = append(lacking, name)
-		} else if n.SkewEnd > p.closed {
+		case n.SkewEnd > p.closed:
 			skewed = append(skewed, name)
-		} else {
+		case n.Hiding.worse(p.hidden.of(n.started)).Answers:
+			v.unsure = max(v.unsure, now)
+		default:
 			v.sound[name] = true
 		}
 	}
@@ -332,11 +353,14 @@ func (p *progress) judge(now int64, closing bool) verdict {
 	if now-max(p.contact, p.started) > p.patience {
 		v.Blind = "Hubble Relay does not answer"
 	}
-	if v.Blind = cmp.Or(v.Blind, p.blind); p.lost {
+	if p.unlisted {
+		v.Blind = cmp.Or(v.Blind, "Hubble was not followed for so long that a node may have come and gone")
+	}
+	if v.Blind, v.atSocket = cmp.Or(v.Blind, p.settingsNotice()), p.atSocket; p.lost {
 		v.Lost = 1 // Events are no count of flows.
 	}
 	v.complete, v.closed, v.dating = max(v.complete, p.closed), p.closed, p.earliest
-	p.lost, p.earliest = false, wire.Flow{}
+	p.lost, p.unlisted, p.earliest = false, false, wire.Flow{}
 	return v
 }
 

@@ -278,12 +278,8 @@ type outcome struct {
 
 func (s *scene) outcome() outcome {
 	o := outcome{counts: map[call]int{}, noticed: map[int64]bool{}}
-	batches, err := s.f.spool.Waiting()
-	rig.Check(s, err)
 	var stated int64
-	for _, data := range batches {
-		b, err := wire.Parse(data)
-		rig.Check(s, err)
+	for _, b := range s.batches() {
 		o.first, stated = cmp.Or(o.first, b.WatchingSince/window), cmp.Or(stated, b.WatchingSince)
 		var columns wire.Columns
 		if err := columns.Check(&b); err != nil {

@@ -151,11 +151,9 @@ func (r *Reducer) send(calls []directed, copies []workingCopy, closed int64, dec
 	patienceEnds := min(closed-1, r.complete-handshakePatience) + handshakePatience
 	untied := untiedViews(calls, r.Nodes)
 	for _, call := range calls {
-		var answeredBy int64
-		if r.Unsure <= r.Closed || r.wouldSeeAnswer(call) {
-			answeredBy = patienceEnds
+		if own = call.appendFlows(own[:0], call.key.Flow, patienceEnds); r.Unsure > r.Closed && !r.wouldSeeAnswer(call) {
+			own = call.doubtSilence(own)
 		}
-		own = call.appendFlows(own[:0], call.key.Flow, answeredBy)
 		own, flows = r.takeDoubts(own, flows, closed)
 		for _, f := range own {
 			a, closing, unsure := &call.windows[call.windowNear(f.Time)], f.Time < closed, f.Time < r.Unsure
@@ -182,6 +180,15 @@ func (r *Reducer) send(calls []directed, copies []workingCopy, closed int64, dec
 		missed.Blind = api.BlindToRefusals
 	}
 	return flows, missed
+}
+
+// doubtSilence returns a call's flows where its answers may have left no event, given those where they would have. One that differs is a witness.
+func (d directed) doubtSilence(sure []wire.Flow) []wire.Flow {
+	flows := d.appendFlows(nil, d.key.Flow, 0)
+	for i, f := range flows {
+		flows[i].Witness = f.Witness || !slices.Contains(sure, f)
+	}
+	return flows
 }
 
 // wouldSeeAnswer reports whether only sound nodes have seen a pod's call, whatever others may lack. Its answer would come back through them.

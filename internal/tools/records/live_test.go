@@ -339,7 +339,7 @@ func TestALoneSYNFailsWhileEventsAreMissingOnlyIfItsNodeLacksNone(t *testing.T) 
 		var fresh Events
 		fresh.Add(&events[0].RelayMessage)
 		r := Reducer{Unsure: events[0].Time + oneSecond, Sound: map[string]bool{sound: true}}
-		if flows, _ := r.Reduce(&fresh, events[0].Time+30*oneSecond, events[0].Time+18*oneSecond); len(flows) != 1 || flows[0].Failed != failed {
+		if flows, _ := r.Reduce(&fresh, events[0].Time+30*oneSecond, events[0].Time+18*oneSecond); len(flows) != 1 || flows[0].Failed != failed || flows[0].Witness == failed {
 			t.Errorf("if %s is sound, got %+v", sound, flows)
 		}
 	}
