@@ -63,6 +63,8 @@ type file struct {
 	deleted, wasLive, resumed bool
 	// distinct says that it is known to have a request. Until then a restart can't tell it from a successor with its inode.
 	distinct bool
+	// wasBare says that it was live and had no request at the last scan. Its lines are then new, however long they were buffered.
+	wasBare bool
 	// sought counts the scans that have looked for the file in vain.
 	sought int
 }

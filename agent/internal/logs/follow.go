@@ -77,6 +77,8 @@ type checkpoint struct {
 	Patterns []string  `json:"patterns,omitempty"`
 	Began    time.Time `json:"began,omitzero"`
 	Looked   time.Time `json:"looked,omitzero"`
+	// Held is a batch of the requests that have been read, and are in no spooled one.
+	Held []byte `json:"held,omitempty"`
 }
 
 // A follower turns logs into spooled batches.
@@ -103,6 +105,9 @@ type follower struct {
 	requests []wire.Request
 	lost     uint64
 	blind    string
+
+	// held counts the requests that the logs hold back.
+	held int
 
 	text, batch []byte
 	encoder     wire.Encoder
@@ -144,6 +149,9 @@ func open(cfg Config) (*follower, error) {
 	isOld := saved.Patterns == nil && !saved.Watched.IsZero() // Release 0.6.0 kept neither the time of its last scan nor that of a last line.
 	if isOld {
 		f.looked = saved.Watched.Add(cfg.Delay)
+	}
+	if held, err := wire.Parse(saved.Held); err == nil {
+		f.requests = held.AppendRequests(nil)
 	}
 	answers, _, err := spool.ReadFile(filepath.Join(cfg.Dir, answersFile))
 	if f.answers.Load(answers); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -224,6 +232,7 @@ func (f *follower) step(stopping bool) (more bool, err error) {
 	if err := f.checkFormats(); err != nil {
 		return false, err
 	}
+	held := f.releaseQuiet(stopping || f.inVersion3) // Release 0.6.0 would drop them.
 	f.tell(stopping && !more && !f.ended)
 	if f.watched.IsZero() {
 		f.began = now
@@ -234,14 +243,17 @@ func (f *follower) step(stopping bool) (more bool, err error) {
 			f.watched = f.began
 		}
 	}
-	complete := f.watched
-	if !more {
-		complete = later(complete, now.Add(-f.Delay))
+	complete := now.Add(-f.Delay)
+	for _, r := range held {
+		complete = time.Unix(0, min(complete.UnixNano(), r.Time))
+	}
+	if more || complete.Before(f.watched) {
+		complete = f.watched
 	}
 	err = f.commit(wire.Header{
 		Source: f.Source, Run: f.run, Scope: wire.ScopeFrom(f.Scope), Blind: f.blind,
 		WatchingSince: later(f.watched, f.began).UnixNano(), CompleteBefore: complete.UnixNano(), Last: f.Last && stopping && !more,
-	}, stopping)
+	}, held, stopping)
 	if f.stuck = spool.IsFull(err); f.stuck {
 		f.complaints.Do(func() { f.Log.Warn("lines wait in their logs until the spool's disk has room", "reason", err) })
 		return false, nil
@@ -251,9 +263,11 @@ func (f *follower) step(stopping bool) (more bool, err error) {
 }
 
 // commit spools the next batch with the cursors, or leaves a heartbeat if there is nothing to keep.
-func (f *follower) commit(header wire.Header, stopping bool) error {
+func (f *follower) commit(header wire.Header, held []wire.Request, stopping bool) error {
 	at := checkpoint{Logs: f.cursors(), Patterns: f.Patterns, Began: f.began, Looked: f.looked}
-	at.Watched = time.Unix(0, header.CompleteBefore)
+	if at.Watched = time.Unix(0, header.CompleteBefore); len(held) > 0 {
+		at.Held = f.encoder.AppendLog(nil, wire.Header{}, held)
+	}
 	// The next run doubts a directory that has changed since the last scan that it knows of.
 	isKnown := !stopping && (f.changed.Before(f.saved.Looked) || f.changed.After(time.Now())) && reflect.DeepEqual(at.Logs, f.saved.Logs)
 	if isEmpty := f.seq > 0 && f.lost == 0 && len(f.requests) == 0; isEmpty && f.ended {
@@ -318,13 +332,17 @@ func (f *follower) read() (more bool) {
 		case long:
 			f.lose(fmt.Errorf("%s: %w", file.handle.Name(), f.logs[file.log].Lose(accesslog.ErrLong)))
 		}
-		f.parse(file, string(lines))
+		if len(lines) > 0 {
+			f.parse(file, string(lines))
+		}
 	}
 }
 
 // parse adds the requests of some lines to the batch.
 func (f *follower) parse(file *file, lines string) {
 	l, first := f.logs[file.log], len(f.requests)
+	f.release(l)
+	defer f.hold(l, len(f.requests))
 	earliest, latest := f.watched.Add(-maxBehind), time.Now().Add(maxAhead).UnixNano()
 	since, tally := f.since().UnixNano(), l.Tally
 	l.Memory, l.Check = file.Memory, func(r wire.Request) error {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/leasemap/leasemap/internal/tools/accesslog"
+	"github.com/leasemap/leasemap/wire"
 )
 
 // tellEvery is the least time between two reports on the lines that a log has had left out.
@@ -29,6 +30,9 @@ type log struct {
 	// told is the last report, which was made at toldAt.
 	told   []string
 	toldAt time.Time
+	// held has its newest requests, which were read at heldAt, and are in no batch yet.
+	held   []wire.Request
+	heldAt time.Time
 }
 
 // judge takes what a line shows of the log's format.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,6 +33,7 @@ type scan struct {
 	// begins returns the time of the first request in so much of a file, or 0.
 	begins func(f *file, size int64) int64
 	lose   func(cause error)
+	log    *slog.Logger
 	// doubt takes a log whose files may have come and gone since the last scan.
 	doubt func(log string)
 }
@@ -81,6 +83,8 @@ func (p *pool) update(logs []string, s scan) error {
 		case f.deleted:
 			f.close()
 		default:
+			f.distinct = f.distinct || s.begins(f, f.Size) != 0
+			f.wasBare = f.live && !f.distinct
 			p.waiting = append(p.waiting, f)
 		}
 	}
@@ -278,7 +282,8 @@ func (p *pool) start(f *file, gone []*file, s scan) bool {
 	case !isNext && f.Modified != 0 && time.Unix(0, f.Modified).Before(s.since):
 		f.skipAll(time.Unix(0, f.Modified))
 	case !isNext || replaces || len(gone) > 0:
-		if first := s.begins(f, f.Size); first != 0 && time.Unix(0, first).Before(s.since) { // It is an old text, as one that is unpacked.
+		if first := s.begins(f, f.Size); first != 0 && time.Unix(0, first).Before(s.since) && !f.wasBare {
+			s.log.Warn("a new file begins with old lines, as one that is unpacked does, and they are left out", "file", f.handle.Name())
 			f.Floor = max(latest, s.since.UnixNano()-1)
 		}
 		for _, other := range gone {

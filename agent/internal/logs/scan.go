@@ -40,7 +40,7 @@ func (f *follower) scan(now time.Time) {
 			f.addLog(path)
 		}
 	}
-	s := scan{isHistory: isHistory, since: f.since(), quiet: f.Delay, begins: f.begins, lose: f.lose}
+	s := scan{isHistory: isHistory, since: f.since(), quiet: f.Delay, begins: f.begins, lose: f.lose, log: f.Log}
 	s.doubt = func(log string) { found.noteDirectory(filepath.Dir(log)) }
 	if err := f.update(slices.Sorted(maps.Keys(f.logs)), s); err != nil {
 		f.goBlind(err)
@@ -54,7 +54,13 @@ func (f *follower) scan(now time.Time) {
 }
 
 // since returns the time before which each line has counted, has been reported as lost, or is history.
-func (f *follower) since() time.Time { return later(f.watched, f.began).Add(-timeRounding) }
+func (f *follower) since() time.Time {
+	since := later(f.watched, f.began)
+	if now := time.Now(); now.UnixNano() < since.UnixNano() { // The clock has been set back.
+		since = now
+	}
+	return since.Add(-timeRounding)
+}
 
 func later(a, b time.Time) time.Time {
 	if a.After(b) {
@@ -148,6 +154,7 @@ func (f *follower) forgetLogs(found *search) {
 	}
 	for path, l := range f.logs {
 		if !held[path] && found.matches[path] == nil {
+			f.release(l)
 			f.tellOf(path, l)
 			delete(f.logs, path)
 		}

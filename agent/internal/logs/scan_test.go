@@ -140,3 +140,26 @@ func BenchmarkScanOfManyLogs(b *testing.B) {
 		s.step()
 	}
 }
+
+func TestLinesOfANewLogCountThoughTheyWereBufferedForLongerThanTheDelay(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		s := newScene(t, "*.log")
+		s.step()
+		s.add("new.log", "")
+		line := s.line()
+		time.Sleep(time.Minute)
+		s.step()
+		s.add("new.log", line)
+		s.want(1, false)
+	})
+}
+
+func TestLinesOfANewLogCountThoughTheClockWasSetBack(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		s := newScene(t, "*.log")
+		s.step()
+		s.f.watched = time.Now().Add(time.Minute)
+		s.add("new.log", s.line())
+		s.want(1, false)
+	})
+}

@@ -156,6 +156,11 @@ func (p *Parser) noteServed(e *entry, wrapped bool) {
 	p.served = append(p.served[max(0, len(p.served)+1-LateBy):], s)
 }
 
+// MayAmend reports whether a later line may tell that one of the latest requests has failed.
+func (p *Parser) MayAmend() bool {
+	return slices.ContainsFunc(p.served, func(s served) bool { return s.number != 0 })
+}
+
 // ErrLateBreak is for an error that [Parser.Amend] can't give to its request.
 var ErrLateBreak = errors.New("nginx told of a reply that broke off after its request had been sent as good")
 
