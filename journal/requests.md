@@ -87,11 +87,11 @@ About 170 odd requests were played through HAProxy 2.6, nginx 1.22 and Traefik 3
 | Traefik's 500 with no service | The proxy's own. But its provider for the Gateway API answers so for a Service that it can't load | The proxy's own, but for an empty one of that provider |
 | `X-Accel-Redirect` | One request, for the first backend. The second one's edge would then have only errors | A request for each backend that answered |
 | A fallback after a 5xx | The fallback's good request, as before. A dead service behind a sorry page from another server then had no error | The first backend's error |
-| No live upstream under `grpc_pass` | A variable for the name, but nginx has none. A `map` that `proxy_bind` evaluates keeps `$proxy_host` through an error page, but changes how nginx connects, and was not tried | The servers that have just failed together are that upstream's. Of two such sets neither is, and `set $proxy_host` names them |
+| No live upstream under `grpc_pass` | A variable for the name, but nginx has none. A `map` that `proxy_bind` evaluates keeps `$proxy_host` through an error page, but was not tried: it changes how nginx connects, and `auth_request` shares the variable | The servers that have just failed together are that upstream's. Of two such sets neither is, and `set $proxy_host` names them |
 | A client at `127.0.0.1` | No range owns loopback: that changes how stored flows count. The proxy as its own client: its requests would be relays | The client `::`, which nobody owns, from cluster version 9 |
 | A sidecar's own error | The called service's, as before | The client's, whose part it is. A waypoint's stays the called service's |
 
-A reply that HAProxy replaces (`LH`) stays the backend's, since its own status is not logged. Envoy and Traefik don't show whether a client that left had sent its whole body, unless Traefik keeps `Content-Length`.
+A reply that HAProxy replaces (`LH`) stays the backend's, since its own status is not logged. The default logs of Envoy and Traefik don't show whether a client that left had sent its whole body. Their printed formats do, by `%REQUEST_DURATION%` and `Content-Length`.
 
 ### An error with no backend is charged once
 

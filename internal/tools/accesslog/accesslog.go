@@ -92,8 +92,8 @@ type entry struct {
 	unanswered bool
 	// covered says that the backend gave no reply, though a page or a cache may have given the client any status.
 	covered bool
-	// own says that the proxy made its error.
-	own bool
+	// own says that the proxy made its error, and unnamed that nginx has no $proxy_host for its attempts.
+	own, unnamed bool
 	// attempts are those of nginx's that decided it. Earlier are those that other backends answered first, as with X-Accel-Redirect.
 	attempts group
 	earlier  []group

@@ -99,7 +99,7 @@ func (e *entry) takeAttempts(servers, statuses string) {
 		return
 	}
 	g := groups[i]
-	if i < len(groups)-1 || e.upstream == none || e.upstream == "" { // $proxy_host is the last group's, and only proxy_pass sets it.
+	if e.unnamed = i < len(groups)-1 || e.upstream == none || e.upstream == ""; e.unnamed { // $proxy_host is the last group's, and only proxy_pass sets it.
 		e.upstream = g.name()
 	}
 	e.attempts, e.backend, e.covered = g, g.backend(), e.covered || isGateways(g.status())
@@ -112,7 +112,7 @@ func (e *entry) takeAttempts(servers, statuses string) {
 		}
 	}
 	switch {
-	case e.backend.IsValid():
+	case e.backend.IsValid() && g.end != none:
 	case e.status == http.StatusInternalServerError: // It ran out of something, or could not ask an auth service. With no server it gives 502 or 503.
 		e.endBy(byProxy)
 	case servers == none && (e.status == http.StatusNotImplemented || e.status == http.StatusHTTPVersionNotSupported):
@@ -147,14 +147,14 @@ func (p *Parser) tieToServers(e *entry) {
 	})
 	name := e.attempts.name()
 	switch {
-	case !e.covered:
-	case e.backend.IsValid() && e.upstream == name:
+	case !e.covered || !e.unnamed:
+	case e.backend.IsValid():
 		o := outcast{servers: slices.Collect(e.attempts.backends), last: e.end}
 		if name != none {
 			o.upstream = wire.UpstreamID([]byte(name))
 		}
 		p.outcasts = append(p.outcasts[max(0, len(p.outcasts)+1-maxOutcasts):], o)
-	case !e.backend.IsValid() && name != none:
+	case name != none:
 		upstream := wire.UpstreamID([]byte(name))
 		if i := slices.IndexFunc(p.outcasts, func(o outcast) bool { return o.upstream == upstream }); i >= 0 {
 			p.outcasts[i].last = e.end

@@ -8,7 +8,7 @@ import (
 )
 
 const envoyRemedy = `End the access log's text format (in Istio, meshConfig.accessLogFormat) with a space and this, before its \n:
-leasemap="%START_TIME% %DURATION% %PROTOCOL% %RESPONSE_CODE% %DOWNSTREAM_DIRECT_REMOTE_ADDRESS% %DOWNSTREAM_LOCAL_ADDRESS% %UPSTREAM_LOCAL_ADDRESS% %UPSTREAM_HOST% %UPSTREAM_CLUSTER% | %RESPONSE_FLAGS% %RESP(grpc-status)% %TRAILER(grpc-status)%"`
+leasemap="%START_TIME% %DURATION% %PROTOCOL% %RESPONSE_CODE% %DOWNSTREAM_DIRECT_REMOTE_ADDRESS% %DOWNSTREAM_LOCAL_ADDRESS% %UPSTREAM_LOCAL_ADDRESS% %UPSTREAM_HOST% %UPSTREAM_CLUSTER% | %RESPONSE_FLAGS% %RESP(grpc-status)% %TRAILER(grpc-status)% %REQUEST_DURATION%"`
 
 // The fields of the remedy, and then those that only other formats have. X-Forwarded-For may have replaced envoyClient.
 const (
@@ -24,6 +24,7 @@ const (
 	envoyFlags
 	envoyGRPC
 	envoyGRPCTrailer
+	envoyReceived
 	envoyClient
 	envoyForwarded
 	envoyAuthority
@@ -43,7 +44,7 @@ var envoyNames = map[string]int{
 	"upstream_host": envoyBackend, "upstream_cluster": envoyCluster, "downstream_remote_address": envoyClient,
 	"response_flags": envoyFlags, "grpc_status": envoyGRPC, "x_forwarded_for": envoyForwarded, "authority": envoyAuthority, "requested_server_name": envoyServerName,
 	"response_code_details": envoyDetails, "bytes_sent": envoySent, "upstream_service_time": envoyWaited, "x-envoy-upstream-service-time": envoyWaited,
-	"method": envoyMethod, "route_name": envoyRoute,
+	"request_duration": envoyReceived, "method": envoyMethod, "route_name": envoyRoute,
 }
 
 type envoyLine [envoyFields]string

@@ -57,6 +57,11 @@ func (f *envoyLine) madeByFilter() bool {
 	return (f[envoyFlags] == none || f[envoyFlags] == "DI") && f[envoyBackend] == none && !f.isDirect() && f[envoyStatus] != "0" && f[envoyDetails] != "max_duration_timeout"
 }
 
+// wasUploading reports whether a request's end never came, though a backend was there to take it. A stream of HTTP/2 may stay open while it waits.
+func (f *envoyLine) wasUploading() bool {
+	return f[envoyReceived] == none && strings.HasPrefix(f[envoyProtocol], "HTTP/1") && f[envoyOwn] != none
+}
+
 // takeFlags goes by the flag whose cause is the last in their order.
 func (e *entry) takeFlags(f *envoyLine) {
 	c := byUpstream
@@ -66,6 +71,8 @@ func (e *entry) takeFlags(f *envoyLine) {
 	switch {
 	case c == byRule:
 		e.status = http.StatusTooManyRequests
+	case c == byUpstream && e.status == noReply && f.has("DC", "DR") && f.wasUploading():
+		c = byClient
 	case c == byUpstream && e.status == noReply && f.has("DC", "DR"):
 		e.status = abandoned(f[envoyBackend] != none || f[envoyCluster] != none)
 	case c == byUpstream && f.madeByFilter():

@@ -143,7 +143,7 @@ func (p *Parser) ingressNginx(line string) (entry, error) {
 		if e.upstream = none; !strings.Contains(servers, redirect) {
 			servers = none
 		}
-	} else if e.status >= http.StatusBadRequest && !strings.Contains(servers, redirect) && !groupsOf(nil, servers, statuses)[0].failed() {
+	} else if e.status >= http.StatusBadRequest && !strings.Contains(servers, redirect) && statuses != none && !groupsOf(nil, servers, statuses)[0].failed() {
 		statuses = ""
 	}
 	e.takeAttempts(servers, statuses)

@@ -151,6 +151,7 @@ func TestNginxBlamesTheServerThatMadeTheStatus(t *testing.T) {
 		when("a name that does not resolve", "web > ingress failed for pool", marked("502 pool - | - | - - - -")),
 		when("no connection left", "web > ingress failed", marked("500 pool  | - | - - - -")),
 		when("no connection left, and a page", "web > ingress failed", marked("500 pages  : 10.1.0.24:80 | - : 200 | - - - -")),
+		when("a failure before the server's reply", "web > ingress failed", ingress(500, checkout, "10.1.0.21:9000", "-")),
 		when("a dead auth service", "web > ingress failed", ingress(500, checkout, "-", "-")),
 		when("an unknown version of HTTP", "web > ingress", marked("505 - - | - | - - - -")),
 		when("an unknown transfer encoding", "web > ingress", marked("501 - - | - | - - - -")),
@@ -190,6 +191,7 @@ func TestAnUpstreamWithNoLiveServerIsTiedToTheOnesThatHaveJustFailed(t *testing.
 		when("two at once", untied, files, checkout, dead),
 		when("a failure long ago", untied, checkout, line(61, "pool | 502")),
 		when("a server that has answered since", untied, checkout, strings.ReplaceAll(line(0, "10.1.0.20:9000 | 502"), "502", "200"), dead),
+		when("a line that names its upstream", untied, checkout, strings.Replace(dead, " - ", " pool ", 1)),
 		when("another upstream's servers", untied, strings.Replace(checkout, " - ", " other ", 1), dead))
 }
 
@@ -275,6 +277,7 @@ func TestTraefikBlamesOnlyARoutersOwnService(t *testing.T) {
 		when("a dead auth service", proxysOwn, serverless(500, 0)),
 		when("an auth service's own 503", proxysOwn, serverless(503, 80)),
 		when("an upload that is broken off", "web > ingress > checkout", with(left, `"RequestContentSize":3,"request_Content-Length":"1000"`)),
+		when("an upload that stalls", "web > ingress > checkout", with(line(504, 15, "checkout@file", "10.1.0.21:9000"), `"RequestContentSize":3,"request_Content-Length":"1000"`)),
 		when("a client that gave up after its upload", blamed, with(left, `"RequestContentSize":3,"request_Content-Length":"3"`)),
 		when("a client that gave up on a dial", blamed, with(left, `"RequestContentSize":0,"request_Content-Length":"3"`)),
 		when("a buffered reply that broke off", "web > ingress > checkout interrupted", with(line(0, 0, "checkout@file", "10.1.0.21:9000"), `"OriginStatus":0,"OriginDuration":0`)),
@@ -338,7 +341,14 @@ func TestEnvoyGoesByTheResponseFlags(t *testing.T) {
 	}
 	const direct, called = `"response_flags":"-","response_code_details":"direct_response","upstream_host":null,"upstream_cluster":null,`, `"upstream_cluster":"pool","upstream_host":"10.1.0.21:9000",`
 	const idle = called + `"response_code":200,"response_flags":"SI","response_code_details":"stream_idle_timeout","bytes_sent":0.0`
+	left := func(protocol, own, received string) string {
+		return fmt.Sprintf(`leasemap="2027-01-09T12:00:01.100Z 4 %s 0 10.1.0.11:5 10.1.0.2:443 %s 10.1.0.21:9000 pool | DC - - %s"`, protocol, own, received)
+	}
 	check(t, "envoy",
+		when("an upload that is broken off", good, left("HTTP/1.1", "10.1.0.2:6", "-")),
+		when("a client that gave up after its upload", backends, left("HTTP/1.1", "10.1.0.2:6", "2")),
+		when("a client that gave up on a dial", backends, left("HTTP/1.1", "-", "-")),
+		when("a stream that is cancelled", backends, left("HTTP/2", "10.1.0.2:6", "-")),
 		when("numbers as floats", backends, object(called+`"response_code":5.03e2`)),
 		when("no endpoints in Envoy Gateway", noError+" failed for httproute/shop/cart/rule/0", object(direct+`"response_code":500,"route_name":"httproute/shop/cart/rule/0/match/0/*"`)),
 		when("no endpoints for gRPC", noError+" failed", object(direct+`"response_code":200,"route_name":"grpcroute/shop/cart/rule/0/match/0/*"`)),

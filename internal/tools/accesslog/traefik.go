@@ -86,7 +86,10 @@ func (p *Parser) traefikObject(line string) (entry, error) {
 		p.lines[brokenOff]++
 	}
 	if e.status == clientClosed {
-		e.status = abandoned(f[traefikBackend] != "" && !wasUploading(&f))
+		e.status = abandoned(f[traefikBackend] != "")
+	}
+	if (e.status == noReply || e.status == http.StatusGatewayTimeout) && wasUploading(&f) { // The wait for a reply begins after the body.
+		e.endBy(byClient)
 	}
 	return e, nil
 }
