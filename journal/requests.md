@@ -199,7 +199,7 @@ Hints and samples use flows only.
 | The server did not answer, and its address has changed hands since it last did, or that was over an hour ago | No backend, and so [its upstream's service](#requests) |
 | nginx fetched an error page, or fell back to another upstream | The server that failed. If none did, it has no backend |
 | The proxy ran out of something, could not ask an auth service, or answered by a rule | The proxy |
-| Traefik may have fetched an error page | No backend, since the line then names only the page's server. That is assumed unless the service has its router's name or has served that router, or the reply has no page |
+| Traefik may have fetched an error page | No backend, since the line then names only the page's server. That is assumed unless the service has its router's name, has served that router, or is that of an Ingress or the Gateway API, or the reply has no page |
 | Traefik's server is a host name | No backend |
 | A sidecar or a waypoint could not reach its backend | The Service's address that the client called, since a dead pod's address may have a new tenant |
 

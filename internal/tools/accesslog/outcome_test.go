@@ -266,6 +266,8 @@ func TestTraefikBlamesOnlyARoutersOwnService(t *testing.T) {
 	check(t, "traefik",
 		when("an error page", unknown, line(500, 9, "pages@file", "10.1.0.24:8080")),
 		when("pages among good replies", unknown, good, line(404, 9, "pages@file", "10.1.0.24:8080"), line(500, 9, "pages@file", "10.1.0.24:8080")),
+		when("a service of an Ingress", blamed, line(500, 9, "shop-checkout-9000@kubernetes", "10.1.0.21:9000")),
+		when("a middleware's service", unknown, line(200, 9, "shop-errors-errorpage-service@kubernetescrd", "10.1.0.24:8080"), line(500, 0, "shop-errors-errorpage-service@kubernetescrd", "10.1.0.24:8080")),
 		when("a service that has served", blamed, good, line(500, 9, "checkout@file", "10.1.0.21:9000")),
 		when("a service of the router's name", blamed, line(500, 9, "shop@file", "10.1.0.21:9000")),
 		when("Traefik's own words", blamed, line(502, len("Bad Gateway"), "checkout@file", "10.1.0.21:9000")),

@@ -111,8 +111,13 @@ func wasUploading(f *[traefikFields]string) bool {
 
 // mayBeErrorPage reports whether a line's service may have only made the page for another's error, whose place it then takes.
 // It has not if it is named like its router or has served that well before, or if the reply has no page but Traefik's own words.
+// In Kubernetes the name says what it was made for: a middleware, or an Ingress or a route of the Gateway API.
 func (p *Parser) mayBeErrorPage(f *[traefikFields]string, status int64, at time.Time) bool {
-	if f[traefikRouter] == "" || f[traefikRouter] == f[traefikService] || status == clientClosed {
+	name, provider := cutLast(f[traefikService], "@")
+	if strings.HasSuffix(name, "-errorpage-service") {
+		return true
+	}
+	if f[traefikRouter] == "" || f[traefikRouter] == f[traefikService] || status == clientClosed || provider == "kubernetes" || provider == "kubernetesgateway" {
 		return false
 	}
 	route := xxhash.Sum64String(f[traefikRouter]) ^ 3*xxhash.Sum64String(f[traefikService])
