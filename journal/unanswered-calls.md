@@ -40,6 +40,8 @@ Sequence numbers alone would not do, since they seem to go back on a connection 
   An address that has never answered goes to its tenant, which is right for a backend that is dead from its first call.
 - Owners are checked for an hour, which bounds the leases that a block needs. So an hour after a change of hands, a gateway that still calls the address has its errors charged to the new tenant, as they were at once in 0.6.0.
   So they are if the address had no known owner at its last answer.
+- A line with no upstream does not say which tenant of its address was meant. ledges-2 and couriers-3 are two histories with the same lines and leases, and so are chimes-2 and ledges-2 at another port, and chimes-8 and ledges-1.
+  Each rule that mends one breaks its twin. Only the last pair's answer, `(unattributed)`, claims neither. The cure is the missing fact: with `set $proxy_host NAME;` nginx 1.22 keeps the name through an error page and under `grpc_pass`.
 - A stall does not page, for the reasons in the table.
 
 ## Tests
