@@ -145,6 +145,7 @@ type ImportRequest struct {
 	// Held goes with HeldAfter, or else with More, and stands for the flows that were not sent. The hold lasts until each is settled.
 	Held []Import `json:"held,omitempty"`
 	// Settles goes with Finish, and names the feed's held flows that this command has sent, or holds anew.
+	// With HeldAfter it names those that it will.
 	Settles []string `json:"settles,omitempty"`
 }
 
@@ -161,8 +162,9 @@ type ImportGap struct {
 // Check returns why no cluster would take the request, or nil.
 func (r *ImportRequest) Check() *Error {
 	err := cmp.Or(CheckName("source", r.Source), CheckName("feed", r.Feed))
-	if !inOrder(r.HoldAt) || (r.More || len(r.Gaps)+len(r.Settles) > 0) && !r.Finish || len(r.Held) > 0 && !r.More && (r.Finish || r.HeldAfter == nil) {
-		return Errorf(CodeInvalid, "an import needs a hold_at between 1970 and 2200; more, gaps and settles need finish, and held needs more or held_after")
+	decides := r.HeldAfter != nil && !r.Finish
+	if !inOrder(r.HoldAt) || (r.More || len(r.Gaps) > 0) && !r.Finish || !decides && (len(r.Held) > 0 && !r.More || len(r.Settles) > 0 && !r.Finish) {
+		return Errorf(CodeInvalid, "an import needs a hold_at between 1970 and 2200; more and gaps need finish, and without held_after settles does too, and held needs more")
 	}
 	if len(r.Imports)+len(r.Held)+len(r.Settles)+len(r.Gaps) > MaxImports {
 		return Errorf(CodeTooLarge, "a request may have up to %d imports and gaps", MaxImports)

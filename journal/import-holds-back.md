@@ -37,6 +37,7 @@ stayed good. Now every call with no answer in the last window is held, and error
 Held flows were recorded by the request that finishes. So a killed command left its last minute unknown ([sniffs-3](bugs/sniffs-3.md)), and a slow one recorded what a later one had sent ([sniffs-5](bugs/sniffs-5.md)).
 From cluster version 9 on, the request that begins has them, and names the last held record that its plan saw. It is refused if that has changed, or if an import that it has not seen overlaps them, and the command plans again.
 From then on each of its flows is in an open import or a held record, whenever it finishes.
+A job whose runs all fail would so leave a hold for each. A beginning therefore drops the records of unfinished commands that it will settle, but for the newest eight.
 
 | Option | Result |
 |---|---|

@@ -15,3 +15,6 @@
 **Since 0.5.0** [the agents send claims](../agent-claims.md). The fix and the tests above describe the code before that.
 
 **What is left** shows in `test/known/gaps/owners.py no-cluster-id`, which is expected to fail.
+
+**Asking every newcomer that sends an earlier acquire to list** was tried for 0.6.1, and its script passed. But a sender that really is new sends the same request, as any does that begins with the leases that it holds.
+One that ignores `must_list` would then hold all settling, which `TestANewSourceNeedNotListAtARestoredClusterThatWasNotToldOfIt` forbids. It was not kept.

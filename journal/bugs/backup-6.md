@@ -17,3 +17,6 @@ A restore no longer guesses that such a route holds, nor withdraws one that disa
 **Test.** `TestListingEndsItsOwnRoutesWhoeverLeasesTheGateway` in `internal/leases/control`, and `TestRouteOfAnEarlierReleaseBelongsToWhoeverRepeatsIt` and `TestListingDoesNotEndTheRouteOfAnEarlierReleaseThatOverrodeItsOwn` in `internal/leases/lease`.
 
 **Its remainder.** A source that had lost its record could not remove a route that 0.4.0 stored with no source, which then held for good. Once a source of its middlebox says `relist`, such a route is unknown until somebody sends it again (`TestARouteWithNoSourceIsUnknownOnceItsGatewaysSourceHasLostItsRecord`). Doing so at every first listing was rejected, since the upgrade would leave all hand-sent routes unresolved. That came from the work that was set aside.
+
+**Its script fails again,** since it repeats no `cluster_id`. Such a request can't be told from a delayed copy whose removal went to the lost cluster. The route then leads nowhere, the windows have `restored`,
+and the answer has `send_again`. The manual now says so. Refusing the request was not built, since it may have releases too.

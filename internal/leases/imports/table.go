@@ -19,6 +19,9 @@ const maxHolds = 1024
 // endedHoldsKept is how many ended holds are remembered, so that a delayed copy of a beginning can't place one again.
 const endedHoldsKept = 256
 
+// supersededKept is how many held records of a feed's unfinished commands stay beside a later one's that has their flows.
+const supersededKept = 8
+
 // A Table has the imports and their holds. The zero Table has none. Its invariants are:
 //
 //  1. Each instant of a feed belongs to at most one import, unless a request has named the imports that
@@ -194,9 +197,25 @@ func (t *Table) begin(r Request, named map[string]*Record, final hop.Time) *api.
 	if excess > 0 || len(t.Holds) >= maxHolds {
 		return api.Errorf(api.CodeTooLarge, "a cluster takes %d imports whose windows are not final, and %d unfinished commands", api.MaxImports, maxHolds)
 	}
-	t.Held = slices.Concat(t.Held, r.Held)
+	t.Held = append(t.withoutSuperseded(r), r.Held...)
 	t.replace(all, append(slices.Clone(t.Holds), hold))
 	return nil
+}
+
+// withoutSuperseded returns a copy of Held without the oldest records of unfinished commands whose flows a beginning has too.
+// So a job whose every run fails leaves only a few holds. The newest stay, since their commands may yet finish.
+func (t *Table) withoutSuperseded(r Request) []Record {
+	held, kept := slices.Clone(t.Held), 0
+	slices.Reverse(held)
+	held = slices.DeleteFunc(held, func(i Record) bool {
+		if r.HeldAfter == nil || i.Feed != r.Hold.Feed || !slices.Contains(r.Settles, i.Name) || cmp.Or(t.hold(i.Source), new(Hold)).More {
+			return false
+		}
+		kept++
+		return kept > supersededKept
+	})
+	slices.Reverse(held)
+	return held
 }
 
 // checkHeld refuses a beginning that may send what another command has held back since its plan, or hold back what one sends.

@@ -152,3 +152,21 @@ func TestASeriesOfExportsEndsExactThoughItsRunsAreLateKilledAndOvertaken(t *test
 		}
 	}
 }
+
+func TestAJobWhoseRunsAllFailLeavesFewHolds(t *testing.T) {
+	s := series{job: job{t: t, r: rand.New(rand.NewPCG(1, 1)), cluster: startCluster(t)}}
+	s.history = firewalls(s.r)
+	slices.SortStableFunc(s.lines, func(a, b line) int { return cmp.Compare(a.ms, b.ms) })
+	_ = s.try(0, 100, Options{More: true})
+	s.cluster.Inject(func(ingesttest.Attempt) ingesttest.Fault { return ingesttest.Fault{Refuse: api.CodeForbidden} })
+	for now := 150; now < 300; now += 5 {
+		_ = s.try(0, now, Options{More: true})
+	}
+	if held := s.cluster.Imports().Held; len(held) > 10 {
+		t.Errorf("%d records are held", len(held))
+	}
+	s.cluster.Inject(nil)
+	if err := s.try(0, 1000, Options{}); err != nil || !maps.Equal(s.counted(), s.calls) || len(holding(s.cluster)) > 0 {
+		t.Errorf("%d of %d calls count, and %q hold: %v", len(s.counted()), len(s.calls), holding(s.cluster), err)
+	}
+}
