@@ -104,7 +104,7 @@ func (j *judging) follow(o *open) {
 	switch last := j.freeRecovered(o); {
 	case len(j.members(o.ID)) == 0:
 		j.end(o, Recovered, last)
-	case o.Idle >= hour || j.w.of(j.kind).Ended:
+	case o.Idle >= hour || j.w.of(j.kind).Ended || o.Idle >= missingAfter && j.w.Dissolved:
 		j.end(o, NotSeenToRecover, cell{At: o.Last + 1, Before: o.After})
 	}
 }

@@ -165,17 +165,26 @@ func (r rhythm) silence(rows []Row, w *Window) float64 {
 
 // presumedOpen returns the ports of a known caller's failures that only seem closed. The service's calls have moved there, or the
 // caller's have, or history from before 0.6.0 has no ports: it has had good calls but at no known port, or the path was already failing at none.
+// So does the port of a flood of failures at a service that is not ready, and has yet to answer at any.
 func (s *State) presumedOpen(w *Window) (ports []uint16) {
 	l, moved := &s.Lanes[FailedFlows], sync.OnceValue(w.portOfMostCalls)
 	for rows := range byPath(w.Flows.Rows) {
-		for i := 0; i < len(rows) && l.Total.Bad < l.Total.Calls; i++ {
+		for i := range rows {
 			r := &rows[i]
-			if r.Bad == 0 || r.Port == 0 || r.Released || isIn(s.OpenPorts, r.Port) {
+			if r.Bad == 0 || r.Port == 0 || isIn(s.OpenPorts, r.Port) {
 				continue
 			}
-			p := find(l.Paths, r.Path)
-			if p != nil && (len(s.OpenPorts) == 0 || p.Hurt != nil && len(p.ports()) == 0 || r.Port == moved() ||
-				p.Through.silence(rows, w) >= strong && r.Port != scanned && find(s.Lanes[ClosedPort].Paths, r.Path).beganAfter(p.Through.Last, r.Port)) {
+			var isOpen bool
+			switch p := find(l.Paths, r.Path); {
+			case p == nil || l.Total.Bad >= l.Total.Calls:
+				isOpen = w.Unready && len(s.OpenPorts) == 0 && !r.Released && r.Port == moved()
+			case r.Released: // The address may have been a virtual IP, with ports of its own.
+				isOpen = r.Port != scanned && (!w.isOpen(r) || w.NoAddress) && p.Through.silence(rows, w) >= strong
+			default:
+				isOpen = len(s.OpenPorts) == 0 || p.Hurt != nil && len(p.ports()) == 0 || r.Port == moved() ||
+					p.Through.silence(rows, w) >= strong && r.Port != scanned && find(s.Lanes[ClosedPort].Paths, r.Path).beganAfter(p.Through.Last, r.Port)
+			}
+			if isOpen {
 				ports = append(ports, r.Port)
 			}
 		}

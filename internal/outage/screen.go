@@ -129,7 +129,8 @@ func (s *Screen) Step(w *Window) *Screen {
 	next.openPorts = inserted(s.openPorts, w.OpenPorts...)
 	flows := w.Flows.sampled()
 	closed, known := next.closedPorts(flows)
-	if w.Finality == Final || known || w.Portless && slices.ContainsFunc(flows, func(r Sample) bool { return r.Bad > 0 }) { // Such a port may be presumed to be open.
+	mayBePresumedOpen := known || closed && w.Unready || w.Portless && slices.ContainsFunc(flows, func(r Sample) bool { return r.Bad > 0 })
+	if w.Finality == Final || mayBePresumedOpen {
 		return nil
 	}
 	next.bounds = slices.Clone(s.bounds)

@@ -48,6 +48,12 @@ func (s *State) GoesOn() bool {
 	return slices.ContainsFunc(s.Lanes[:], func(l detector) bool { return len(l.Open) > 0 })
 }
 
+// HasOnlyFailed reports whether flows fail in an outage, and none has ever got through.
+func (s *State) HasOnlyFailed() bool {
+	l := &s.Lanes[FailedFlows]
+	return len(l.Open) > 0 && l.Total.Bad == l.Total.Calls
+}
+
 // GoesOnAtReleased reports whether one does that has calls to addresses which the service last held.
 func (l *Live) GoesOnAtReleased() bool {
 	return slices.ContainsFunc(l.Open[FailedFlows], func(o open) bool { return o.Released })

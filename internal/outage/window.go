@@ -187,6 +187,8 @@ type Window struct {
 	OpenPorts []uint16
 	// Unready means that the service had no ready workload, and NoAddress that it held no address.
 	Unready, NoAddress bool
+	// Dissolved means that no flow has ever got through to it, and that it has neither calls nor an address. So is a virtual IP's own name once that has backends again.
+	Dissolved bool
 	// Sends means that it made some flow, and Reaches that one of them got through.
 	Sends, Reaches bool
 	// Churning means that its addresses may be changing hands, so that calls to them may be another service's.

@@ -293,7 +293,7 @@ func (b *builder) add(p *collapse.Path, c *intendedPath, caller hop.Party, n out
 	case hop.Released:
 		b.addReleased(p, caller, n.Calls)
 	case hop.Answered:
-		b.rows = append(b.rows, row{service: index(p.Callee), caller: index(p.Callee), signal: answered, port: p.Port})
+		b.addOpenPort(p.Callee, p.Port)
 	case hop.Request:
 		b.addRequests(p, caller, n)
 	case hop.Served:
@@ -384,8 +384,9 @@ func (b *builder) addFlows(p *collapse.Path, c *intendedPath, caller hop.Party, 
 		if c.virtualIP != 0 {
 			r.port, r.behind = cmp.Or(port, p.Port), index(c.virtualIP)+1
 		}
-		if b.rows = append(b.rows, r); r.port != 0 && r.behind == 0 && n.Bad < n.Calls && p.Entry.KeepsPort() && !c.answered {
-			b.rows = append(b.rows, row{service: r.service, caller: r.service, signal: answered, port: r.port})
+		isOpen := n.Bad < n.Calls && !c.answered || r.port != scanned && b.leadsNowhere(p.Entry)
+		if b.rows = append(b.rows, r); r.port != 0 && r.behind == 0 && p.Entry.KeepsPort() && isOpen {
+			b.addOpenPort(service, r.port)
 		}
 	}
 	c.answered = c.answered || n.Bad < n.Calls
@@ -400,6 +401,10 @@ func (b *builder) addFlows(p *collapse.Path, c *intendedPath, caller hop.Party, 
 			b.addRefusals(p, &branch, branch.ends, row{Count: n, caller: index(caller.Service()), relay: caller.Middlebox()})
 		}
 	}
+}
+
+func (b *builder) addOpenPort(service hop.ServiceID, port uint16) {
+	b.rows = append(b.rows, row{service: index(service), caller: index(service), signal: answered, port: port})
 }
 
 // addByPort moves some flows from the row that has no port. Those to a port with a route were rejected by a virtual IP that lacks the role.
@@ -609,6 +614,9 @@ func (b *builder) addReleased(p *collapse.Path, caller hop.Party, failed int64) 
 		b.rows = append(b.rows, b.pathRow(nobody, caller, scanned, n))
 	} else {
 		*b.lostAddress.At(p.Callee) = true
+	}
+	if p.Entry.Role() == hop.VirtualIP && port != scanned {
+		b.addOpenPort(p.Callee, port)
 	}
 	b.rows = append(b.rows, r, b.pathRow(nobody, caller, port, outage.Count{Calls: -failed, Bad: -failed}))
 }

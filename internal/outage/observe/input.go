@@ -50,7 +50,7 @@ const (
 	entries
 	refusals
 	requests
-	// answered rows say only that a flow succeeded at their port.
+	// answered rows say only that a flow succeeded at their port, or that it is a virtual IP's, at which none can be seen to.
 	answered
 	signals
 )

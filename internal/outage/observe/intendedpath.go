@@ -119,6 +119,19 @@ func (r *router) virtualIPRoutes(virtualIP hop.ServiceID, port uint16) (found []
 	return found
 }
 
+// leadsNowhere reports whether a party is a virtual IP with no ready backend and no route. Its good calls were seen
+// at their backends, so that a port of its own has never answered is no sign that it is closed.
+func (r *router) leadsNowhere(p hop.Party) bool {
+	if p.Role() != hop.VirtualIP {
+		return false
+	}
+	if unready, _ := r.table.UnreadyIn(p.Service(), r.at); !unready {
+		return false
+	}
+	routes, _ := r.table.RoutesIn(p.Service(), 0, r.at)
+	return !slices.ContainsFunc(routes, func(own lease.WindowRoute) bool { return own.Port != unfollowedPort && own.Service == p.Service() })
+}
+
 // backends returns the services that a virtual IP's port leads to.
 func (r *router) backends(virtualIP hop.ServiceID, port uint16) (backends []hop.ServiceID) {
 	for _, route := range r.virtualIPRoutes(virtualIP, port) {

@@ -377,6 +377,7 @@ func (t *stepping) judgeShare(s *judged, state *outage.State, own *share) {
 	if w.Early = in.At < t.earlyBefore; t.full {
 		state.SumNewPaths(w)
 	}
+	w.Dissolved = !own.hasCalls() && !s.Many && state.HasOnlyFailed() && t.lacksAddress(in, party{Name: s.Name, Idle: true})
 	next, ended := outage.Step(*state, w)
 	if own.party.Idle && (state.GoesOn() || next.GoesOn()) && t.lacksAddress(in, own.party) { // Only an outage takes note of that.
 		w.NoAddress = true
