@@ -38,6 +38,15 @@ func (c claim) within(s Span) claim {
 	return c
 }
 
+// keptClaims returns how many of its claims t keeps though they are past. An assigned address stays its workload's while
+// its machine comes and goes, and a listing must have all that time. The parts of one tenure are kept beyond that number.
+func (t *tenancy) keptClaims() int {
+	if t.Basis == Assigned || t.Machine {
+		return 16
+	}
+	return 1
+}
+
 // goesOnAs reports whether the next claim is the same tenure under other labels. A listing must have all of a tenure.
 func (c claim) goesOnAs(next claim) bool {
 	return !c.Sure.isEmpty() && c.Sure.Until == next.Sure.From && c.Yields == next.Yields && c.labelling != next.labelling

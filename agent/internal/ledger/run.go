@@ -106,6 +106,8 @@ type source struct {
 	first hop.Time
 	// connected is true once a map has taken progress since the start.
 	connected bool
+	// delivered is the last progress that one has taken.
+	delivered hop.Time
 	// failedSends counts those since the last that was complete.
 	failedSends int
 	// problem is what was last logged, at loggedAt.
@@ -145,7 +147,7 @@ func (s *source) changed() bool { return !reflect.DeepEqual(s.state.identity, s.
 func (s *source) step(ctx context.Context) error {
 	if s.Turn != nil {
 		defer func() { s.Turn.SetFit(!s.store.failing) }()
-		if s.Turn.HasLapsed() && s.state.Complete <= s.state.Stated && s.state.Known != 0 {
+		if s.Turn.HasLapsed() && s.state.Complete <= s.delivered && s.state.Known != 0 {
 			return errTurnLapsed
 		}
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"context"
 	"fmt"
 	"net/netip"
 	"path/filepath"
@@ -285,6 +286,22 @@ func TestACopyWhoseTurnHasLapsedSendsOnlyWhileItHasNews(t *testing.T) {
 	if !b.Progress().After(second(20).Add(-testDelay)) {
 		t.Errorf("its progress stands at %v", b.Progress())
 	}
+}
+
+func TestACopyWhoseTurnHasLapsedSendsWhatTheMapHasNotTaken(t *testing.T) {
+	b, own, cart := newBench(t), new(turn), holder("cart").started(0)
+	b.Turn = own
+	b.restart()
+	b.see(20)
+	b.source.state.update(Snapshot{Known: second(30), Taken: second(30), Holders: []*Holder{cart.started(25)}}, testDelay)
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	if b.source.send(ended) == nil {
+		t.Fatal("the send got through")
+	}
+	own.lapsed = true
+	b.see(30, cart.started(25))
+	b.want("cart", 27)
 }
 
 func TestACopyThatCannotSaveIsUnfitForItsTurn(t *testing.T) {

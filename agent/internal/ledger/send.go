@@ -107,7 +107,7 @@ func (s *source) send(ctx context.Context) error {
 	if err := s.sendPart(ctx, s.sender, nil, v.readiness(b.pending), complete); err != nil {
 		return err
 	}
-	if s.failedSends = 0; b.Unwatched == unwatched {
+	if s.failedSends, s.delivered = 0, complete; b.Unwatched == unwatched {
 		b.Unwatched = Span{}
 	}
 	b.pending, b.acknowledged, b.backlog = slices.Clone(b.pending[events:]), complete, 0

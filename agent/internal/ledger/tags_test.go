@@ -93,3 +93,15 @@ func TestAListingHasTheTimeBeforeAVersionWasEdited(t *testing.T) {
 	b.seeEach(60, 62, db.versioned("17"))
 	b.want("db", 5, 29.5, 40)
 }
+
+func TestAListingHasTheTimeBeforeAMachineWasUnreachable(t *testing.T) {
+	b, db := newBench(t), holder("db").started(0)
+	silent := *db
+	silent.Unreachable = true
+	b.seeEach(1, 30, db)
+	b.seeEach(30, 55, &silent)
+	b.seeEach(55, 90, db)
+	b.Forget()
+	b.seeEach(90, 92, db)
+	b.want("db", 5, 25, 70)
+}
