@@ -211,3 +211,29 @@ func TestASourceThatFallsOverdueWhileItIsRetiredKeepsItsPlainLeases(t *testing.T
 		t.Errorf("the plain lease is %q's, %v; the notices are %v", h.Workload, err, s.view().NoticesIn(0, hop.Forever))
 	}
 }
+
+func TestAClaimThatEndsWhileAGapIsAppliedKeepsNoDoubt(t *testing.T) {
+	s := newScenario(t)
+	s.table.PartitionEvents = smallPartition
+	claims := make([]api.Claim, bulkAddresses)
+	for i := range claims {
+		claims[i] = claimed(1000, 0, fmt.Sprint("job-", i))
+		claims[i].Address, claims[i].Yields = api.Range(bulkAddress(i)), api.YieldForGood
+	}
+	a, b := s.listClaims("a", 1000, claims...), s.listClaims("b", 1000)
+	s.run(30)
+	s.begin(s.encode(api.LeaseRequest{Source: "b", Epoch: b.Epoch, Revision: 1, Unreported: []api.Unreported{{Period: between([2]int{1010, 1020})}}}))
+	for i := range claims {
+		claims[i].Sure.Until = at(1030)
+	}
+	if _, refusal := s.sendOnce(api.LeaseRequest{Source: "a", Epoch: a.Epoch, Revision: 1, Claims: claims}); refusal != nil || s.long == nil {
+		t.Fatalf("the ends got %v, or the gap did not pause", refusal)
+	}
+	s.run(1)
+	s.sendOnly("file", api.Event{Kind: api.Acquire, Time: at(1040), Prefix: prefixes("0.0.0.0/0")[0], Workload: "lan", Service: "lan"})
+	for i := range claims {
+		if h, err := s.table.Holder(address.From(address.Shared, bulkAddress(i)), sec(1600)); err != nil || h.Workload != "lan" {
+			t.Fatalf("%v is %q's, %v", bulkAddress(i), h.Workload, err)
+		}
+	}
+}

@@ -2,8 +2,10 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/address"
 )
 
 func TestAClaimThatALostTenantMayHaveEndedIsOnlyPossibleUntilItIsRevised(t *testing.T) {
@@ -101,5 +103,37 @@ func TestUnreportedTimeWithNoScopeTakesAStaticLineWithANotice(t *testing.T) {
 	s.wantHolders(965, "line")
 	if got := s.view().NoticesIn(sec(950), sec(960)); len(got) != 1 || got[0].Code != LeasesUnwatched {
 		t.Errorf("the notices are %v", got)
+	}
+}
+
+func TestADoubtThatHasYieldedForGoodStaysSoWhenItsClaimIsRevised(t *testing.T) {
+	for name, c := range map[string]struct{ gapUntil, end int }{"ended in a long gap": {3000, 0}, "extended after a short one": {1020, 2000}} {
+		t.Run(name, func(t *testing.T) {
+			s, old, between, cart := newScenario(t), claimed(1000, 0, "old"), claimed(1030, 0, "between"), claimed(1040, 0, "cart")
+			old.Yields, between.Yields, cart.Yields, between.Sure.Until, cart.Since = api.YieldForGood, api.YieldForGood, api.YieldForGood, at(1040), time.Time{}
+			if c.end != 0 {
+				old.Sure.Until = at(c.end)
+			}
+			a, b := s.listClaims("a", 1000, old), s.listClaims("b", 1000)
+			s.run(2000)
+			s.send(api.LeaseRequest{Source: "b", Epoch: b.Epoch, Revision: 1, Claims: []api.Claim{between, cart}, Unreported: []api.Unreported{{Period: api.Period{From: at(1010), Until: at(c.gapUntil)}}}})
+			for range 200 {
+				s.send(api.LeaseRequest{Source: "a", Epoch: a.Epoch, Revision: 1, CompleteBefore: at(1900)})
+				s.send(api.LeaseRequest{Source: "b", Epoch: b.Epoch, Revision: 1, CompleteBefore: at(1900)})
+				for log := range s.logs {
+					s.probes(log, 1, 1900)
+				}
+				s.run(1)
+			}
+			if s.table.Horizon() < sec(1050) {
+				t.Fatalf("the archive reaches only %v", s.table.Horizon().UTC())
+			}
+			old.Sure.Until = at(2500)
+			s.send(api.LeaseRequest{Source: "a", Epoch: a.Epoch, Revision: 2, Claims: []api.Claim{old}})
+			spans, err := s.table.Spans(nil, address.From(address.Shared, host(0)), s.Position, sec(1900), sec(2900))
+			if err != nil || len(spans) != 1 || s.table.Name(spans[0].Party.Service()) != "cart" {
+				t.Errorf("the owners are %v, %v", spans, err)
+			}
+		})
 	}
 }

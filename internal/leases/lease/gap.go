@@ -64,26 +64,29 @@ func (t *Table) BoundsOf(source string) Bounds {
 
 // DoubtGap gives a claim that is only possible to whatever would have stood behind a gap's tenants, among the records since an extent.
 // Those claims name no source, so no resync ends them. It reports whether any address may have lost an owner.
-func (t *Table) DoubtGap(at Position, since Extent, source string, in Bounds, from, until hop.Time) bool {
-	claims, hides := t.doubtsOfGap(since, source, in, newPeriod(from, until))
-	t.addDoubts(at, claims, from)
+//
+// Invariant: a doubt is stored before the entry pauses, since the claim that it was made from may then be revised.
+func (t *Table) DoubtGap(at Position, since Extent, source string, in Bounds, from, until hop.Time) (hides bool) {
+	t.reviseEach(func(yield func(record) bool) {
+		hides = t.findDoubts(since, source, in, newPeriod(from, until), func(doubt record) { yield(doubt) })
+	}, unjudged(at, from), new(Outcome))
 	return hides
 }
 
 // CountDoubts returns how many claims DoubtGap would add for all records.
-func (t *Table) CountDoubts(source string, in Bounds, from, until hop.Time) int {
-	claims, _ := t.doubtsOfGap(Extent{}, source, in, newPeriod(from, until))
-	return len(claims)
+func (t *Table) CountDoubts(source string, in Bounds, from, until hop.Time) (n int) {
+	t.findDoubts(Extent{}, source, in, newPeriod(from, until), func(record) { n++ })
+	return n
 }
 
 // WouldDoubt is DoubtGap for fixed time, and changes nothing.
 func (t *Table) WouldDoubt(source string, in Bounds, from, until hop.Time) bool {
-	_, hides := t.doubtsOfGap(Extent{}, source, in, newPeriod(from, until))
-	return from < until && hides
+	return t.findDoubts(Extent{}, source, in, newPeriod(from, until), func(record) {}) && from < until
 }
 
-func (t *Table) doubtsOfGap(since Extent, source string, in Bounds, gap period) (claims []record, hides bool) {
+func (t *Table) findDoubts(since Extent, source string, in Bounds, gap period, add func(record)) (hides bool) {
 	var s *scope // Most requests have nothing that it bears on.
+	var doubts []record
 	id, first, ranges := t.sources.lookup(source), since == Extent{}, map[address.Address]bool{}
 	for r := range t.recordsSince(since) {
 		if r.party == 0 || r.addr.IsRange() && r.from >= gap.Until || !r.addr.IsRange() && (r.source == id || !r.is(isClaim)) {
@@ -94,25 +97,35 @@ func (t *Table) doubtsOfGap(since Extent, source string, in Bounds, gap period) 
 		}
 		if r.addr.IsRange() {
 			ranges[r.addr] = true
-			if from, _ := s.has(r.addr, true); from < gap.Until {
-				claims = append(claims, doubtOf(r.addr, lostWorkload, terms{Possible: gap.within(from, hop.Forever)}))
-				continue
-			}
 		}
-		if from, _ := s.has(r.addr, false); from < gap.Until && r.source != id {
-			claims = t.appendYieldingDoubt(claims, &r, gap.within(from, hop.Forever))
-			claims = t.appendOustedDoubt(claims, &r, gap)
+		doubts = t.appendDoubtsOn(doubts[:0], &r, id, s, gap)
+		for _, doubt := range doubts {
+			add(doubt)
+			hides = true
 		}
 	}
-	if hides = len(claims) > 0; !first && len(ranges) == 0 {
-		return claims, hides
+	if !first && len(ranges) == 0 {
+		return hides
 	}
 	archived := first && gap.From < t.horizon && t.doubts.of(source) != nil
-	parts, inRange := t.doubtsOfParts(id, in.scope().parts, gap, func(wide address.Address) bool { return archived || ranges[wide] })
-	if first {
-		claims = append(claims, parts...)
+	doubts, inRange := t.doubtsOfParts(id, in.scope().parts, gap, func(wide address.Address) bool { return archived || ranges[wide] })
+	for i := 0; first && i < len(doubts); i++ {
+		add(doubts[i])
 	}
-	return claims, hides || inRange
+	return hides || inRange
+}
+
+// appendDoubtsOn appends those that a source's gap with some bounds casts on a record.
+func (t *Table) appendDoubtsOn(doubts []record, r *record, source sourceID, bounds *scope, gap period) []record {
+	if r.addr.IsRange() {
+		if from, _ := bounds.has(r.addr, true); from < gap.Until {
+			return append(doubts, doubtOf(r.addr, lostWorkload, terms{Possible: gap.within(from, hop.Forever)}))
+		}
+	}
+	if from, _ := bounds.has(r.addr, false); from < gap.Until && r.source != source {
+		return t.appendOustedDoubt(t.appendYieldingDoubt(doubts, r, gap.within(from, hop.Forever)), r, gap)
+	}
+	return doubts
 }
 
 // doubtsOfParts returns a doubt for each part of a gap's bounds, and whether one lies in a range that may have had an owner.
