@@ -95,6 +95,7 @@ func (c *core) adoptRetirements() {
 	for i := range c.Sources {
 		s := &c.Sources[i]
 		s.RetiredGone = s.State == api.SourceRetired && !s.isImport()
+		s.PoolsFreed = s.PoolsFreed || s.Reserves // Its next request reserves its single addresses too.
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
 	"github.com/leasemap/leasemap/internal/base/address"
+	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/leases/lease"
 )
 
@@ -142,4 +143,35 @@ func TestAnAddressThatOnlyWidensAScopeIsNoPool(t *testing.T) {
 	s.sendOnly("file", officeRange(50))
 	s.send(api.LeaseRequest{Source: "sched", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.0/30"), Reserved: true}, Events: []api.Event{leased(100, 4, "cart"), release}})
 	s.wantHolders(250, "", "", "", "", "office")
+}
+
+func TestAfterARetirementJustTheStatedAddressesAreReservedAgain(t *testing.T) {
+	released := func(second int, n byte) api.Event {
+		e := leased(second, n, "cart")
+		e.Kind = api.Release
+		return e
+	}
+	s := newScenario(t)
+	s.sendOnly("file", officeRange(1000))
+	s.send(api.LeaseRequest{Source: "sched", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.0/32", "10.0.0.1/32"), Reserved: true}, Events: []api.Event{leased(1001, 1, "cart")}})
+	s.run(5)
+	s.send(api.LeaseRequest{Source: "sched", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.0/32"), Reserved: true}, CompleteBefore: at(s.now)})
+	s.run(5)
+	s.send(api.LeaseRequest{Source: "sched", Events: []api.Event{released(s.now, 1)}, CompleteBefore: at(s.now)})
+	for _, away := range []int{5, 600} {
+		s.change(api.Retire, "sched")
+		s.keepUp(away, "other")
+		s.states("sched", s.now)
+		s.wantHolders(s.now+10, "", "office")
+	}
+}
+
+func TestSingleAddressesThatWereStatedBeforeAnUpgradeAreReservedAfterIt(t *testing.T) {
+	s := newScenarioAt(t, compat.First)
+	s.sendOnly("file", officeRange(1000))
+	s.send(api.LeaseRequest{Source: "sched", LeaseScope: api.LeaseScope{Prefixes: prefixes("10.0.0.0/32"), Reserved: true}, CompleteBefore: at(1000)})
+	s.version = compat.Second
+	s.run(1)
+	s.states("sched", s.now)
+	s.wantHolders(s.now+10, "", "office")
 }

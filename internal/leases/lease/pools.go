@@ -42,8 +42,7 @@ func (t *Table) ReservePools(at Position, b *Batch, reserves bool, from hop.Time
 	id := t.sources.lookup(source)
 	own := func(r record) bool { return r.source == id && r.addr.IsRange() && !r.isPoolClaim() }
 	stated := s.after(hop.Forever) // That also has the ranges by which events have widened it.
-	isStated := b.Scope != nil && b.Stated.At != 0 && b.Stated.At != hop.Forever
-	if isStated {
+	if b.Scope != nil && b.Stated.At != 0 && b.Stated.At != hop.Forever {
 		stated, _ = unpackScope(b.Scope) // Check has read it.
 		reserves = reserves && t.place(stated, b.Network)
 	}
@@ -52,12 +51,8 @@ func (t *Table) ReservePools(at Position, b *Batch, reserves bool, from hop.Time
 		if !t.isPool(p) {
 			continue
 		}
-		reserved := reserves && p.leavesAt == hop.Forever && !stated.hasRangeAround(p.addr) &&
+		reserved := reserves && p.isStated() && !stated.hasRangeAround(p.addr) &&
 			!slices.ContainsFunc(t.store.appendRecords(nil, p.addr, newest, 0, hop.Forever), own)
-		if reserved && !p.addr.IsRange() { // An event may have widened the scope by it.
-			former, _ := t.store.newestRevision(new(poolClaim(p.addr, id, true)))
-			reserved = isStated && stated.hasPart(p) || !isStated && former.ref != 0
-		}
 		r := poolClaim(p.addr, id, reserved)
 		if _, before := t.store.newestRevision(&r); !before.repeats(r.terms()) {
 			claims = append(claims, r)

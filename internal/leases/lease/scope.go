@@ -32,6 +32,8 @@ type scopePart struct {
 	addr address.Address
 	// whole says that only this very range is leased, and nothing inside it.
 	whole bool
+	// unstated says that it is a single address which stays only because an event has added it.
+	unstated bool
 	// parent is the index of the narrowest earlier part that covers this one, or -1.
 	parent int32
 	// The part counts for the flows from from on. It leaves once the source's progress
@@ -60,6 +62,9 @@ func (p scopePart) compare(o scopePart) int {
 	return cmp.Or(compareStarts(&p.addr, &o.addr), cmp.Compare(o.addr.HostBits, p.addr.HostBits), cmp.Compare(bit(p.whole), bit(o.whole)))
 }
 
+// isStated reports whether the latest statement has the part. Before version 9 of the cluster, so does any that stays.
+func (p scopePart) isStated() bool { return p.leavesAt == hop.Forever && !p.unstated }
+
 // newScope takes the parts in any order. Of two for one prefix, the earlier from and the later leavesAt count.
 func newScope(all scopePart, parts []scopePart) *scope {
 	slices.SortFunc(parts, scopePart.compare)
@@ -67,6 +72,7 @@ func newScope(all scopePart, parts []scopePart) *scope {
 	for _, p := range parts {
 		last := len(s.parts) - 1
 		if last >= 0 && s.parts[last].compare(p) == 0 {
+			s.parts[last].unstated = (s.parts[last].unstated || p.unstated) && !s.parts[last].isStated() && !p.isStated()
 			s.parts[last].from, s.parts[last].leavesAt = min(s.parts[last].from, p.from), max(s.parts[last].leavesAt, p.leavesAt)
 			continue
 		}
@@ -176,6 +182,8 @@ func packScope(stated api.LeaseScope, network api.Scope) []byte {
 	return newScope(noAddress, parts).pack()
 }
 
+const unstatedBit = 1 << 9
+
 // pack returns the scope's bytes. See docs/formats/lease-table.md.
 func (s *scope) pack() []byte {
 	times := func(dst []byte, p *scopePart) []byte { // Adding 1 makes hop.Forever as short as 0.
@@ -185,7 +193,7 @@ func (s *scope) pack() []byte {
 	for i := range s.parts {
 		p := &s.parts[i]
 		data = packed.AppendString(data, string(p.addr.IP.Netip().AsSlice()))
-		data = times(packed.Append(data, uint64(p.addr.Network), uint64(p.addr.HostBits)<<1|packed.Bit(p.whole)), p)
+		data = times(packed.Append(data, uint64(p.addr.Network), uint64(p.addr.HostBits)<<1|packed.Bit(p.whole)|packed.Bit(p.unstated)*unstatedBit), p)
 	}
 	return data
 }
@@ -203,10 +211,11 @@ func unpackScope(data []byte) (*scope, error) {
 	for len(in.Rest) > 0 {
 		ip, ok := netip.AddrFromSlice(in.Bytes(in.Count(1)))
 		network, shape := in.Uint(), in.Uint()
-		if !ok || network >= uint64(address.Unleased) || shape>>1 > uint64(ip.Unmap().BitLen()) {
+		unstated := shape&unstatedBit != 0
+		if shape &^= unstatedBit; !ok || network >= uint64(address.Unleased) || shape>>1 > uint64(ip.Unmap().BitLen()) {
 			return nil, errBadScope
 		}
-		parts = append(parts, times(scopePart{addr: address.From(address.Network(network), ip).Widen(int(shape >> 1)), whole: shape&1 == 1}))
+		parts = append(parts, times(scopePart{addr: address.From(address.Network(network), ip).Widen(int(shape >> 1)), whole: shape&1 == 1, unstated: unstated}))
 	}
 	if in.Failed {
 		return nil, errBadScope
@@ -243,7 +252,7 @@ func (t *Table) restate(b *Batch, fixedBefore hop.Time) {
 		t.setScope(b.Source, old.withAll(fixedBefore))
 		return
 	}
-	same := func(a, b scopePart) bool { return a.compare(b) == 0 }
+	same := func(a, b scopePart) bool { return a.compare(b) == 0 && !a.unstated }
 	if old.leavesAt == hop.Forever && old.all == noAddress && slices.EqualFunc(old.parts, stated.parts, same) {
 		return
 	}
@@ -287,7 +296,7 @@ func (t *Table) widen(b *Batch, fixedBefore hop.Time) {
 	check := func(e *Event, reach hop.Time) {
 		if a := t.addressOf(b, e); e.isLease() && a.Network != address.Unleased {
 			if from, until := s.has(a, false); from == hop.Forever || until < reach {
-				outside = append(outside, scopePart{addr: a, whole: a.IsRange()})
+				outside = append(outside, scopePart{addr: a, whole: a.IsRange(), unstated: !a.IsRange() && !t.BeforeTurns})
 			}
 		}
 	}
