@@ -10,6 +10,7 @@ Ghosts call through a dead gateway in every window, so about 200 services behind
 **Fix.** Nothing is withheld of callers that come by the same middleboxes as a victim of an outage that goes on, or directly if a victim does. They could only add victims to what the answer already has.
 Giving the judge some seconds' grace would also have ended it, but as an all-clear for a service that is known to be in doubt.
 
-**What is left.** The windows before the outage was found still withhold them, so the scrape is stale for about 20 s, once.
+With that alone, a sixth of the hour's scrapes were still stale, for up to 45 s at a time: after the outage began, and in each redeploy. Those may be the failed calls to the gateway's new addresses, while they are still their last tenants'.
+So a window that withholds any is now judged again as soon as it settles, unless passes take over 16 s. On a simulated clock that took 3 to 6 s, in place of 3 to 23.
 
-**Test.** `TestNewCallersAreWithheldUnlessTheirWayIsInAnOutage` in `internal/outage`.
+**Tests.** `TestNewCallersAreWithheldUnlessTheirWayIsInAnOutage` in `internal/outage`, and `TestAWindowThatWithholdsFailuresIsJudgedAgainAsSoonAsItSettles` in `internal/outage/judge`.

@@ -180,3 +180,20 @@ func TestAJudgeThatIsSlowerThanTheClockShowsEachWindowThatItHasJudged(t *testing
 		})
 	}
 }
+
+// Answers are stale from when such a window settles until it has been judged again.
+func TestAWindowThatWithholdsFailuresIsJudgedAgainAsSoonAsItSettles(t *testing.T) {
+	for later := range 6 {
+		r := newLargeRig(t, 600*time.Millisecond)
+		r.Node("0").SetMemory(platform.Memory{Limit: 16 << 26, Used: 13 << 26}) // Otherwise it never rests, with so few rows.
+		r.Run(3*time.Minute + time.Duration(later)*hop.WindowLength)
+		r.strangerAt = r.window() + 1
+		r.Run(time.Duration((r.strangerAt + 11).Start() - r.Clock()))
+		if withheld := r.nodes[0].stage.Latest().Withheld; len(withheld) != 1 {
+			t.Fatalf("it withholds %v", withheld)
+		}
+		if r.Run(7 * time.Second); len(r.nodes[0].stage.Latest().Withheld) > 0 {
+			t.Errorf("%d windows later it has not been judged", later)
+		}
+	}
+}
