@@ -9,6 +9,7 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/count/shard"
+	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
@@ -27,13 +28,14 @@ func (c cluster) View() (*control.View, join.Leases) {
 }
 
 func (c cluster) Pressure() error {
-	if m := c.n.env.Memory(); m.Short() {
-		return fmt.Errorf("%s is short of memory: it has used nearly all of the %d MiB that its limit leaves for data", c.n.cfg.Replica.Name, m.Limit>>20)
-	}
 	if c.n.starving() {
 		return errors.New(control.StarvingReason)
 	}
-	return c.n.Host().Pressure()
+	err := c.n.Host().Pressure()
+	if m := c.n.env.Memory(); err == nil && m.Short() {
+		return fmt.Errorf("%s is %w: it has used nearly all of the %d MiB that its limit leaves for data", c.n.cfg.Replica.Name, flowlog.ErrShortOfMemory, m.Limit>>20)
+	}
+	return err
 }
 
 func (n *Node) starving() bool {
