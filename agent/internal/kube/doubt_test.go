@@ -296,3 +296,18 @@ func TestListedSliceIsNoNewerThanAPodForALaterEdit(t *testing.T) {
 	p.see(10)
 	p.wantBackends("ns/legacy.svc", 80, "", 10)
 }
+
+func TestPodThatWasRelabelledBeforeASnapshotHadItHasNoVersionUntilThen(t *testing.T) {
+	p, versioned := newPlay(t), func(version string) *corev1.Pod {
+		pod := podOf("db", one, runs(15))
+		pod.Labels["version"] = version
+		return pod
+	}
+	p.source.LabelKeys = DefaultLabelKeys
+	p.see(10)
+	p.see(30, versioned("1"), versioned("2"))
+	p.want(one, "db", 20, 30)
+	if before, after := p.Owner(one, at(20)).Version, p.Owner(one, at(31)).Version; before == "2" || after != "2" {
+		t.Errorf("its version was %q, and is %q", before, after)
+	}
+}

@@ -70,6 +70,9 @@ func (s *Source) datePod(p *pod, o metav1.Object, missed bool) {
 		at = p.seen
 	}
 	p.relabelled, p.RoutesEdited = at, at
+	if slices.ContainsFunc(s.LabelKeys.Version, func(key string) bool { return o.GetLabels()[key] != "" && !asMade(o, key) }) {
+		p.Versioned = at
+	}
 	undone := missed && s.pods.cursor != "" && lostAWriter(o, max(s.recalled, hop.At(s.pods.known))) // With no cursor, it may not have changed.
 	switch {
 	case s.serviceLabel != "" && (!labelled || !asMade(o, s.serviceLabel)), !asMade(o, roleAnnotation), undone:
@@ -111,6 +114,9 @@ func (p *pod) noteEdits(earlier *pod) {
 	adopted := p.labelled.Value() == "" && p.controller != earlier.controller && p.controller != noController // An orphan keeps its name.
 	if adopted || p.labelled != earlier.labelled || p.Role != earlier.Role {
 		p.Edited = p.seen
+	}
+	if p.Versioned = max(p.Versioned, earlier.Versioned); p.Tags.Value().Version != earlier.Tags.Value().Version {
+		p.Versioned = p.seen
 	}
 	if !maps.Equal(p.Routes, earlier.Routes) {
 		p.RoutesEdited = p.seen

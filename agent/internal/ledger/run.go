@@ -96,6 +96,7 @@ type source struct {
 	store store
 	state *state
 	look  func() (Snapshot, error)
+	now   func() time.Time
 	// sender has the epoch of the Config's identity.
 	sender *client.ClaimSource
 	// announced has the probes that the map has been told of in the epoch.
@@ -118,7 +119,7 @@ type source struct {
 }
 
 func open(cfg Config, look func() (Snapshot, error)) (*source, error) {
-	s := &source{Config: cfg, store: store{dir: cfg.Dir}, look: look}
+	s := &source{Config: cfg, store: store{dir: cfg.Dir}, look: look, now: time.Now}
 	b, err := s.store.load()
 	if err != nil {
 		return nil, err
@@ -126,6 +127,9 @@ func open(cfg Config, look func() (Snapshot, error)) (*source, error) {
 	s.state = b
 	if b.strays = slices.Clone(b.Strays); len(b.strays) == 0 {
 		b.strays = []unseenRun{{Span: b.Strayed}}
+	}
+	if b.Refused != 0 {
+		b.identity = identity{}
 	}
 	if b.Source != "" && b.Cluster == cfg.Cluster {
 		s.Source = cmp.Or(cfg.Source, b.Source)
@@ -195,7 +199,10 @@ func (s *source) connect(ctx context.Context) error {
 		return err
 	}
 	standing, err := s.ask(ctx, s.sender.Open)
-	if err != nil {
+	if b := s.state; api.CodeOf(err) == api.CodeConflict && b.Known == 0 && b.Refused == 0 {
+		b.Refused = hop.At(s.now())
+		return errors.Join(err, s.store.save(b))
+	} else if err != nil {
 		return err
 	}
 	progress, settled := hop.At(standing.Progress), hop.At(standing.SettledBefore)

@@ -8,6 +8,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/leasemap/leasemap/api"
 )
@@ -85,6 +86,23 @@ func TestRefusedInstanceSaysWhatToSet(t *testing.T) {
 	b.see(20, holder("cart").started(0))
 	b.want(nobody, 14)
 	b.want("cart", 15)
+}
+
+func TestASourceThatWasRefusedItsNameAnswersForThatTimeUnderAnother(t *testing.T) {
+	b, line := newBench(t), holder("db").at(address, Heard)
+	b.refuse(api.CodeConflict, func(r api.LeaseRequest) bool { return r.Source == "first" })
+	b.Source = "first"
+	b.restart()
+	b.source.now = func() time.Time { return second(10) }
+	if b.try(second(10), line) == nil {
+		t.Fatal("it was not refused")
+	}
+	b.Source = "second"
+	b.restart()
+	b.see(30, line)
+	b.wantClaimed(false, 9)
+	b.wantClaimed(true, 10, 29)
+	b.want("db", 30)
 }
 
 func TestNewSettingsMoveEveryLease(t *testing.T) {

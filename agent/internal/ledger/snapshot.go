@@ -105,6 +105,8 @@ type Holder struct {
 	Unseen Span
 	// Found is set if it may have had another Owner until then. Unlike Edited, it takes no time from a tenancy that is on record.
 	Found hop.Time
+	// Versioned is a time by which its version was last written, or zero if that was when it was made.
+	Versioned hop.Time
 	// DeletionAsked is when its deletion began, if it has.
 	DeletionAsked hop.Time
 	// UnreachableSince is when a Machine was found to be Unreachable.
