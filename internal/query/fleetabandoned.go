@@ -26,11 +26,22 @@ func (r *reading) endAbandoned() {
 		o := &r.outages[i]
 		until, known := endOfBadCalls(o)
 		if known && until+abandonedAfter <= r.question.Settled-r.judgeLag && slices.ContainsFunc(recovered[Place{o.Region, o.Service}], func(other *outage.Ranked) bool {
-			return other.CountedBy != o.CountedBy && other.Kind == o.Kind && until <= other.Until && overlaps(o.Since, until, other.Since, other.Until)
+			return other.CountedBy != o.CountedBy && other.Kind == o.Kind && until <= other.Until && overlaps(o.Since, until, other.Since, other.Until) && hasPortsOf(other, o)
 		}) {
 			abandon(o, until)
 		}
 	}
+}
+
+// hasPortsOf reports whether a record had bad calls at each port at which another's have yet to be seen to recover.
+func hasPortsOf(recovered, o *outage.Ranked) bool {
+	var ports []uint16
+	for i := range recovered.Victims {
+		ports = append(ports, recovered.Victims[i].Ports...)
+	}
+	return !slices.ContainsFunc(o.Victims, func(v outage.Victim) bool {
+		return v.Until == 0 && (len(v.Ports) == 0 && len(ports) > 0 || slices.ContainsFunc(v.Ports, func(port uint16) bool { return !slices.Contains(ports, port) }))
+	})
 }
 
 func abandon(o *outage.Ranked, until hop.Window) {

@@ -38,7 +38,7 @@ func (e *Engine) shareReadiness(wanted []ReadinessWanted) (*Share, error) {
 	for i, w := range wanted {
 		id, known := table.Service(w.Service)
 		found := &share.Readiness[i]
-		found.Leased = known && table.Names().Leased(id)
+		found.Leased = known && table.HasLeased(id)
 		for at, end := max(0, w.Since), min(w.Until, lastTime.Window()); found.Leased && at < end; {
 			unready, next := table.UnreadyIn(id, at)
 			if found.EndsUnready = unready; !unready {

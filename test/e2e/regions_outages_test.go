@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"net/netip"
 	"slices"
 	"strings"
 	"testing"
@@ -165,16 +166,47 @@ func TestAnOutageEndsOnceAnotherRegionHasSeenItRecoverAndItsOwnCallersHaveLeft(t
 	for _, r := range all {
 		for _, from := range []int{0, 1200} {
 			span := during(s.at(from), s.at(1500))
-			var paging []string
-			for _, row := range s.outageRows(r, span) {
-				if strings.Contains(row, "pages=true") {
-					paging = append(paging, strings.Split(row, "[")[0])
-				}
-			}
-			wantRows(t, r.name+"'s pages", paging, "stock")
+			wantRows(t, r.name+"'s pages", s.pages(r, span), "stock")
 			if a := r.finalEdges("callee=checkout&" + span); a.TotalOngoing > 0 || (len(a.Failing) > 0) != (from == 0) {
 				t.Errorf("from %d s on, %s has the failing rows %q", from, r.name, failingRows(a.Failures))
 			}
 		}
 	}
+}
+
+// East's stock loses its workload, so east's proxy refuses, while west's stock is well. East's checkout dies, and only its metrics port comes back.
+func TestAPageStaysWhateverAnotherRegionSeesOfANamesakeOrAnotherPort(t *testing.T) {
+	slowtest.SkipIfShort(t)
+	t.Parallel()
+	all := startRegions(t, "east", "west")
+	join(all, 0)
+	east, west, s := all[0], all[1], newRegionScene(all)
+	s.calls(1, east, "kiosk", east.host("checkout"), 0, 120, false)
+	s.calls(1, east, "kiosk", east.host("checkout"), 120, 240, true)
+	s.calls(1, east, "kiosk", east.host("checkout"), 240, 1500, false)
+	for i := range s.flows[east] {
+		s.flows[east][i].Dst = netip.AddrPortFrom(east.host("checkout"), 9090)
+	}
+	s.calls(5, west, "cart", east.host("checkout"), 0, 120, false)
+	s.calls(5, west, "cart", east.host("checkout"), 120, 220, true)
+
+	s.events[east] = append(s.events[east], api.Event{Kind: api.Route, Time: s.start, Service: "proxy", Port: 443, Backend: "stock"},
+		api.Event{Kind: api.Release, Time: s.at(120), Address: east.host("stock"), Workload: "east-stock"})
+	s.calls(3, east, "web", east.host("proxy"), 0, 120, false)
+	s.calls(3, east, "proxy", east.host("stock"), 0, 120, false)
+	s.calls(3, east, "web", east.host("proxy"), 120, 1500, true)
+	s.calls(3, west, "web", west.host("stock"), 0, 1500, false)
+	s.send(1500, all...)
+	wantRows(t, "the pages", s.pages(west, during(s.start, s.at(1500))), "checkout", "stock")
+}
+
+// pages returns, in order, the services that page.
+func (s *regionScene) pages(r *region, question string) (services []string) {
+	for _, row := range s.outageRows(r, question) {
+		if service, _, _ := strings.Cut(row, "["); strings.Contains(row, "pages=true") {
+			services = append(services, service)
+		}
+	}
+	slices.Sort(services)
+	return services
 }

@@ -45,3 +45,6 @@ func (t *Table) Learn(profiles []Profile) []hop.ServiceID {
 	}
 	return ids
 }
+
+// HasLeased reports whether some lease has named a service, and not only a route.
+func (t *Table) HasLeased(s hop.ServiceID) bool { return t.Names().Leased(s) }

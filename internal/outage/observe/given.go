@@ -15,6 +15,7 @@ type Leases interface {
 	Backends(s hop.ServiceID, from, to hop.Time) []hop.ServiceID
 	UnreadyIn(s hop.ServiceID, w hop.Window) (unready bool, until hop.Window)
 	HasBeenProxy(s hop.ServiceID) bool
+	HasLeased(s hop.ServiceID) bool
 	Holding() func(hop.ServiceID, hop.Time) bool
 	KnowsHoldersAt(at hop.Time) bool
 	Service(name string) (hop.ServiceID, bool)

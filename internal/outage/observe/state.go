@@ -11,7 +11,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
 
 	"github.com/leasemap/leasemap/internal/base/codec"
 	"github.com/leasemap/leasemap/internal/base/compat"
@@ -296,20 +295,18 @@ func (t *stepping) lacksAddress(in *Input, p party) bool {
 	if t.holding == nil {
 		t.holding = in.directory.table.Holding()
 	}
-	own, end := roster{in, p.Name}, in.End.Start()
+	own := roster{in, p.Name}
 	holdsIn := func(region string) bool {
 		id, known := own.id(region)
-		return known && t.holding(id, end-1)
+		return known && t.holding(id, in.End.Start()-1)
 	}
 	if holdsIn(p.Region) {
 		return false
 	}
-	// A route names no region. So a name that has had no workload in one stands for its namesakes.
-	return !slices.ContainsFunc(own.otherRegions(), holdsIn) || len(own.Workloads(end.Add(-ownWithin), end, false)) > 0
+	// A route names no region. So a name that has never been leased in one stands for its namesakes.
+	id, known := own.id(p.Region)
+	return known && in.directory.table.HasLeased(id) || !slices.ContainsFunc(own.otherRegions(), holdsIn)
 }
-
-// ownWithin is how lately a service must have had a workload in a region for that region's routes to mean it.
-const ownWithin = 15 * time.Minute
 
 // tryStep adds a service as it is after its share of the input, unless it is forgotten.
 func (t *stepping) tryStep(s service, own *share) {

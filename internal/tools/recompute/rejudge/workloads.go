@@ -15,6 +15,8 @@ func (f *facts) Workloads(s hop.ServiceID, _ hop.Time) (all []lease.Workload) {
 	return all
 }
 
+func (f *facts) HasLeased(s hop.ServiceID) bool { return len(f.workloads()[f.names[s]]) > 0 }
+
 func (f *facts) Spread() (nodes, zones bool) {
 	named := [2]map[string]bool{{"": true}, {"": true}}
 	for _, workloads := range f.workloads() {
