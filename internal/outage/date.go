@@ -166,18 +166,24 @@ func (o *open) shift(cells []cell, now hop.Window) (first int, floor float64, ok
 
 // noteDeath marks as far worse an outage that had too great a share to shift, once nearly all its calls have failed for a minute.
 // It must have stood below that for long, so that a breaker which opens and closes is no new fault.
-func (o *open) noteDeath() {
+func (j *judging) noteDeath(o *open) {
 	n := len(o.Cells) - together
 	if n < standsAfter || o.Kind == Unrelayed || slices.ContainsFunc(o.Cells[n:], func(c cell) bool { return c.share() < maxLevel }) {
 		return
 	}
-	stood := o.Cells[n-standsAfter : n]
-	floor := max(sum(stood).share(), o.Usual)
-	hasDiedBefore := o.Worse >= stood[0].At || slices.ContainsFunc(stood[:len(stood)-together], func(c cell) bool {
-		return c.Bad == c.Calls && favours(c.Count, 1, floor) >= strong
+	since, died := o.Cells[n-standsAfter].At, o.Cells[n].At
+	if o.Worse >= since || sum(o.Cells[n-standsAfter:n]).share() >= maxLevel {
+		return
+	}
+	// The share also rises when a caller that was hit less has gone.
+	cells, _ := summed(slices.DeleteFunc(j.members(o.ID), func(p *path) bool { return p.Last < died }), since)
+	stood := cells[:len(cells)-len(from(cells, died))]
+	floor := sum(stood).share()
+	hasDiedBefore := slices.ContainsFunc(stood, func(c cell) bool {
+		return c.At < died-together && c.Bad == c.Calls && favours(c.Count, 1, floor) >= strong
 	})
 	if floor >= worseShare && floor < maxLevel && !hasDiedBefore && favours(sum(o.Cells[n:]), maxLevel, floor) >= conclusive {
-		o.Worse = o.Cells[n].At
+		o.Worse = died
 	}
 }
 

@@ -34,7 +34,7 @@ func (j *judging) noteFacts(o *open) {
 		j.notePorts(o, members)
 		o.Isolated = j.w.At > o.Since && !j.w.Reaches && (j.w.Sends || o.Isolated)
 	}
-	j.noteSoundness(o)
+	j.noteSoundness(o, members)
 	switch {
 	case !j.unwatched(o):
 		o.UnwatchedSince = 0
@@ -62,22 +62,27 @@ func (j *judging) noteFacts(o *open) {
 	}
 }
 
-// riseToGrave dates the rise of an outage that has the share that pages for the first time. One that has had it from about when it showed is dated by its calls.
+// riseToGrave dates the rise of an outage that has the share that pages for the first time. One that has had it all along, or from about when it showed, is dated by its calls.
 func (j *judging) riseToGrave(o *open) hop.Window {
-	if j.w.At <= max(o.Found, o.Worse)+together {
+	if j.w.At <= max(o.Found, o.Worse)+together || j.Total.minus(o.Before).share() >= criticalShare {
 		return o.latestRise()
 	}
 	return j.w.At
 }
 
 // noteSoundness records what shows that the service itself is not at fault, or no longer.
-func (j *judging) noteSoundness(o *open) {
-	o.Untried = o.Last+explainsBefore < j.w.At && (o.Untried || shares(j.w.OpenPorts, o.Ports))
-	if o.Kind != Refused {
+func (j *judging) noteSoundness(o *open, members []*path) {
+	isDark := func(p *path) bool { return len(p.RecentPorts) > 0 && !shares(j.w.OpenPorts, p.RecentPorts) }
+	o.Untried = o.Last+explainsBefore < j.w.At && (o.Untried || shares(j.w.OpenPorts, o.Ports) && !slices.ContainsFunc(members, isDark))
+	if o.Kind != Refused || o.Last != j.w.At { // A window with no calls has no facts.
 		return
 	}
-	if o.UnreadyNow = j.w.Unready || j.w.NoAddress; !o.UnreadyNow && o.Last == j.w.At {
-		o.RefusedReady = min(o.RefusedReady, explainsBefore) + 1
+	switch o.UnreadyNow = j.w.Unready || j.w.NoAddress; {
+	case o.RefusedReady > explainsBefore:
+	case o.UnreadyNow:
+		o.RefusedReady = 0
+	default:
+		o.RefusedReady++
 	}
 }
 

@@ -77,7 +77,7 @@ func (j *judging) follow(o *open) {
 	if slices.ContainsFunc(members, func(p *path) bool { return p.Last == j.w.At && !p.isBystander(o, shown) && (!hidden || p.hasFailed(o)) }) {
 		cells, _ = summed(members, j.w.At)
 	}
-	if len(cells) > 0 && (j.isDark(o) || slices.ContainsFunc(members, func(p *path) bool { return j.pagesInTheDark(p, o) })) {
+	if len(cells) > 0 && (j.isDark(o) || j.pagesInTheDark(o, members)) {
 		cells[0].Calls = cells[0].Bad
 	}
 	if served := j.notePooled(o); served > 0 && len(cells) > 0 {
@@ -100,7 +100,7 @@ func (j *judging) follow(o *open) {
 	if j.split(o) {
 		return
 	}
-	o.noteDeath()
+	j.noteDeath(o)
 	switch last := j.freeRecovered(o); {
 	case len(j.members(o.ID)) == 0:
 		j.end(o, Recovered, last)

@@ -119,7 +119,13 @@ func TestABackendsLaterUnreadinessTakesNoPageFromADeadProxy(t *testing.T) {
 	db := well().repeat(30, ready)
 	wantPages(t, "the proxy dies", all(db), "box")
 	wantPages(t, "the backend is unready too", all(db.repeat(3, unready)), "box", "db")
+	wantPages(t, "a window has no calls", all(db.repeat(1, outage.Window{})), "box", "db")
 	wantPages(t, "it is ready again", all(db.repeat(1, ready)), "box")
+	db = well()
+	for range 10 {
+		db.repeat(2, ready).repeat(6, unready)
+	}
+	wantPages(t, "the backend is in a crash loop", all(db), "db")
 	db = well().repeat(30, unready)
 	wantPages(t, "the backend goes first", all(db), "db")
 	wantPages(t, "the proxy refuses it long after its return", all(db.repeat(8, ready)), "box")
@@ -173,11 +179,33 @@ func TestAServiceThatDiesLongAfterACauseHasHurtItPages(t *testing.T) {
 	wantPages(t, "its cause dies", append(db.ranked("db"), dead.ranked("api")...), "db")
 }
 
-func TestANewCallersCallsToAServicesLastAddressCountWhileItHasNoOther(t *testing.T) {
-	for port, want := range map[uint16][]string{8080: {"db"}, 22: nil} {
-		stale := atPort(port, row("web-v2", 100, 100))
-		stale.Released = true
-		s := new(scene).repeat(30, answering(mainPort, row("web", 100, 0))).repeat(5, outage.Window{NoAddress: true, Flows: signal(stale)})
-		wantPages(t, "a new caller", s.ranked("db"), want...)
+func TestALesserVictimAtAnotherPortKeepsAPageOnlyWhileItTries(t *testing.T) {
+	failing := func() *scene {
+		s := new(scene).repeat(30, answering(bothPorts, row("job", 10, 0), row("web", 50, 0)))
+		return s.repeat(10, answering(nil, atPort(9090, row("job", 10, 10)), atPort(8080, row("web", 50, 50))))
 	}
+	wantPages(t, "it has ended", failing().repeat(10, answering(nil, atPort(8080, row("web", 50, 50)))).repeat(4, answering(mainPort, row("web", 50, 0))).ranked("db"))
+	failing().wantPageThroughout(t, "it has backed off", 60, func(n int) outage.Window {
+		tries := int64(n % 3 / 2)
+		return answering(mainPort, atPort(9090, row("job", tries, tries)), row("web", 50, 0))
+	})
+}
+
+func TestACauseWhoseExporterIsBackExplainsAVictimBetweenItsTries(t *testing.T) {
+	db := new(scene).repeat(30, answering(bothPorts, row("api", 50, 0), row("scraper", 10, 0)))
+	db.repeat(6, answering(nil, atPort(8080, row("api", 50, 50)), atPort(9090, row("scraper", 10, 10)))).repeat(11, answering(metricsPort, row("scraper", 10, 0)))
+	wantPages(t, "its breaker is open", append(db.ranked("db"), diesAt("web", 31, int(db.now)).ranked("api")...), "db")
+}
+
+func TestAnOutageIsNoWorseForALessHurtCallersEnd(t *testing.T) {
+	api := new(scene).flows(30, row("job", 40, 0), row("web", 40, 0)).flows(120, row("job", 40, 12), row("web", 40, 40)).flows(30, row("web", 40, 40))
+	wantPages(t, "the job ends", append(diesAt("api", 30, int(api.now)).ranked("db"), api.ranked("api")...), "db")
+}
+
+func TestAQuietCauseThatIsSlowToShowItsShareExplainsItsVictim(t *testing.T) {
+	db := new(scene).flows(200, row("api", 20, 0))
+	for range 45 {
+		db.flows(1, row("api", 20, 1)).flows(1, row("api", 20, 2))
+	}
+	wantPages(t, "it fails 7.5%", append(db.ranked("db"), diesAt("web", 200, int(db.now)).ranked("api")...), "db")
 }

@@ -76,7 +76,7 @@ type Outage struct {
 	Dark bool
 	// Untried means that it goes on only because its victims have not tried for over a minute, while its ports have answered others.
 	Untried bool `cbor:",omitempty"`
-	// RefusedReady counts the windows in which calls were refused while it was ready, until they are over a minute. UnreadyNow means that it is not ready, while it goes on.
+	// RefusedReady counts the windows in which calls have been refused since it was last unready, until they are over a minute. UnreadyNow means that it was unready in the latest, while it goes on.
 	RefusedReady int  `cbor:",omitempty"`
 	UnreadyNow   bool `cbor:",omitempty"`
 	// Worse is the window in which it last became far worse, or 0.

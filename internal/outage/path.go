@@ -148,9 +148,7 @@ func (j *judging) part(rows []Row, i int, known *path) Count {
 	switch {
 	case j.w.isOpen(r) && (j.w.Churning || r.Released && !j.w.NoAddress):
 		return Count{}
-	case r.Released && known == nil && (!j.w.NoAddress || !isIn(j.openPorts, r.Port)):
-		return Count{} // A new caller may have meant another service.
-	case r.Released && (j.kind == ClosedPort || !j.w.NoAddress && known.Through.silence(rows, j.w) < slight):
+	case r.Released && (known == nil || j.kind == ClosedPort || !j.w.NoAddress && known.Through.silence(rows, j.w) < slight):
 		return Count{} // Every redeploy has some, and they hurt only a caller that no longer gets through.
 	case r.Released: // Whoever answers there now is not this service.
 		return j.kind.partOf(Count{r.Bad, r.Bad}, closed)

@@ -132,13 +132,19 @@ func (j *judging) failsInTheDark(p *path, c cell) bool {
 	return j.isRejectedAsUnready(p) || j.isDark(o) && shares(slices.Concat(p.ports(), failingPorts([]cell{c}, p.usual(), 0)), o.Ports)
 }
 
-// pagesInTheDark reports whether a member's failures would page by themselves, it has not been served in this window, and nobody has at its ports.
-// Other members' good calls, at other ports, then say nothing of it.
-func (j *judging) pagesInTheDark(p *path, o *open) bool {
-	if c, _ := p.now(j.w.At); j.kind != FailedFlows || !o.Grave || c.Bad < c.Calls || (Count{o.Recent, p.Recent.Bad}).share() < criticalShare {
-		return false
+// pagesInTheDark reports whether the members that nobody was served beside, at their ports, keep an outage's page. Other members' good calls then end nothing.
+// They do if they had most of its calls, or would page by themselves and still try. A lesser one that has stopped may be a job that has ended.
+func (j *judging) pagesInTheDark(o *open, members []*path) bool {
+	var dark int64
+	var tries bool
+	for i := 0; j.kind == FailedFlows && o.Grave && i < len(members); i++ {
+		p := members[i]
+		isDark := j.isRejectedAsUnready(p) || shares(p.RecentPorts, o.Ports) && !shares(j.w.OpenPorts, p.RecentPorts)
+		if c, _ := p.now(j.w.At); isDark && c.Bad == c.Calls {
+			dark, tries = dark+p.Recent.Bad, tries || p.Last+together >= j.w.At
+		}
 	}
-	return j.isRejectedAsUnready(p) || shares(p.RecentPorts, o.Ports) && !shares(j.w.OpenPorts, p.RecentPorts)
+	return dark > 0 && (2*dark >= o.Recent || tries && Count{o.Recent, dark}.share() >= criticalShare)
 }
 
 // isRejectedAsUnready reports whether a virtual IP rejects a member's calls for want of a ready workload, and no flow of this window got through to their ports.

@@ -6,6 +6,6 @@
 
 **Cause.** Calls to a released address counted only for callers that the service had had. That was meant, since a stranger may have wanted another service.
 
-**Fix.** They count if the service has no address left, and has answered at that port. A stranger that dials a finished job's address and port now pages for the job.
+**Open.** ac957266 counted them if the service had no address left, and had answered at that port. That paged for finished jobs ([lamps-3](lamps-3.md)), and was undone. Counting only failures that have lasted for minutes has not been tried.
 
-**Test.** `TestANewCallersCallsToAServicesLastAddressCountWhileItHasNoOther` in `internal/outage`.
+**Test.** `go run ./test/known bugles-19` shows it.
