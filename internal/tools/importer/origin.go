@@ -58,6 +58,9 @@ func (p *planner) recognizeStream(ctx context.Context, file, stream *records.Fil
 			claims, err = p.addFormerClaims(ctx, release, rest, claims)
 		}
 	}
+	if err == nil && stream.Batches[0].Logged {
+		claims, err = p.addRereadClaims(ctx, rest, claims)
+	}
 	if err != nil || len(claims) == 0 {
 		return []*piece{rest}, err
 	}

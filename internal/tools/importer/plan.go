@@ -165,7 +165,7 @@ func (p *planner) add(c *piece) {
 		expiring := c.First.UnixNano() < p.expiredBefore() // The cluster would refuse batches that it has counted.
 		c.known, c.counted = true, earlier.State == api.ImportDone && (earlier.Uncounted == 0 || expiring)
 		if c.began = earlier.Origin; earlier.State == api.ImportDone && !c.counted && c.First.Before(p.earlier.FinalBefore) {
-			c.counted, c.Uncounted = true, earlier.Uncounted // After a restore or an upgrade, the cluster may not know its final batches again.
+			c.counted, c.Uncounted = true, min(earlier.Uncounted, c.Flows) // After a restore or an upgrade, the cluster may not know its final batches again.
 		}
 	} else {
 		c.noteAmendments()

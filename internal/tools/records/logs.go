@@ -13,6 +13,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/tools/accesslog"
 	"github.com/leasemap/leasemap/wire"
 )
@@ -47,6 +48,8 @@ func (s *Set) Requests(dst []wire.Request, b *Batch) ([]wire.Request, error) {
 // A Log tells how the lines of an access log were read.
 type Log struct {
 	accesslog.Tally
+	// Further counts the requests that release 0.6.0 did not make of its lines: a line's earlier ones, and stalled connections.
+	Further int
 	// Bad is the error of the first line that could not be read.
 	Bad error
 }
@@ -91,6 +94,7 @@ func (c *collector) readLog(r io.Reader, opts *Options) error {
 		}
 		switch {
 		case counts:
+			log.Further += len(parser.Earlier) + int(packed.Bit(request.Stalled))
 			if held = append(append(held, parser.Earlier...), request); len(held) >= 2*accesslog.LateBy {
 				release(accesslog.LateBy)
 			}

@@ -1,0 +1,86 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/leasemap/leasemap/api"
+	"github.com/leasemap/leasemap/client"
+)
+
+// requestsAt returns a log with a request at each of some milliseconds, and the status that a function gives each.
+func requestsAt(ms []int, status func(n int) int) string {
+	var all []string
+	for n, at := range ms {
+		all = append(all, fmt.Sprintf(`{"time":%q,"src":"10.0.0.1:0","dst":"10.0.0.2:443","status":%d}`, time.UnixMilli(start*1000+int64(at)).UTC().Format(time.RFC3339Nano), status(n)))
+	}
+	return `{"source":"p","run":"r","seq":1,"requests":[` + strings.Join(all, ",") + "]}\n"
+}
+
+// One release imports a log a few times as it grows, and the next reads some lines otherwise, or all.
+func TestAGrowingAccessLogCountsEachLineOnceThoughItsReadingChanges(t *testing.T) {
+	for seed := range uint64(3 * *seeds) {
+		r, path := rand.New(rand.NewPCG(seed, 0)), filepath.Join(t.TempDir(), "log")
+		j, every, upgrade := job{t: t, cluster: startCluster(t)}, []int{1, 7, 40}[seed%3], 1+r.IntN(4)
+		var ms []int
+		saved := 0
+		for run := range 7 {
+			for range 2 + r.IntN(20) {
+				ms = append(ms, 100*len(ms)+r.IntN(100))
+			}
+			if run == 6 && every > 1 {
+				path += ".1"
+			}
+			j.save(path, requestsAt(ms, func(n int) int { return map[bool]int{false: 200, true: 502}[run >= upgrade && n%every == every-1] }))
+			got, err := importPaths(t, j.cluster, Options{Patience: time.Minute, More: run < 6, Distinct: seed%2 == 0}, path)
+			if saved += got.Flows[client.Saved]; err != nil || saved != len(ms) {
+				t.Fatalf("seed %d, run %d: %d of %d lines are saved: %v", seed, run, saved, len(ms), err)
+			}
+		}
+	}
+}
+
+func TestAnotherAccessLogIsNotKnownByItsTimesAlone(t *testing.T) {
+	cluster, ms := startCluster(t), []int{1, 2, 3, 4}
+	mustImportWith(t, cluster, Options{More: true}, requestsAt(ms[:3], func(int) int { return 200 }))
+	if _, err := importTexts(t, cluster, requestsAt(ms, func(int) int { return 404 })); !errors.Is(err, errMayRepeat) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestLinesThatARereadLogMayHaveGainedAtItsLastInstantAreMarked(t *testing.T) {
+	for _, grown := range [][]int{{1, 2, 2, 3}, {1, 2, 2, 2, 3}} {
+		cluster, path, marked := startCluster(t), filepath.Join(t.TempDir(), "log"), false
+		cluster.OnImport = func(r api.ImportRequest) {
+			marked = marked || slices.ContainsFunc(r.Gaps, func(g api.ImportGap) bool { return g.Lost > 0 })
+		}
+		for status, ms := range [][]int{grown[:3], grown} {
+			err := os.WriteFile(path, []byte(requestsAt(ms, func(int) int { return 200 + status })), 0o600)
+			if _, importErr := importPaths(t, cluster, Options{Patience: time.Minute, More: true}, path); errors.Join(err, importErr) != nil {
+				t.Fatal(err, importErr)
+			}
+		}
+		if marked != (len(grown) == 5) {
+			t.Errorf("with lines at %v, it is marked: %v", grown, marked)
+		}
+	}
+}
+
+func TestAnAccessLogThatHasGainedEarlierLinesIsRefused(t *testing.T) {
+	for _, distinct := range []bool{false, true} {
+		j, path := job{t: t, cluster: startCluster(t)}, filepath.Join(t.TempDir(), "log")
+		for n, ms := range [][]int{{1, 2, 4, 5}, {1, 2, 3, 4, 5, 6}} {
+			j.save(path, requestsAt(ms, func(int) int { return 200 }))
+			if _, err := importPaths(t, j.cluster, Options{Patience: time.Minute, More: true, Distinct: distinct}, path); errors.Is(err, errMayRepeat) != (n == 1) {
+				t.Errorf("with lines at %v, got %v", ms, err)
+			}
+		}
+	}
+}
