@@ -118,10 +118,9 @@ func (l *detector) hurtWays() map[string]bool {
 // isOpen reports whether a row's owners may yet change.
 func (w *Window) isOpen(r *Row) bool { return w.Finality == Open || r.Parked }
 
-// showsPath reports whether a path's rows show that its caller is no ghost. In an early window calls that
-// get through must do, or nothing could page until the first had settled.
+// showsPath reports whether a path's rows show that its caller is no ghost.
 func (w *Window) showsPath(rows []Row) bool {
-	return slices.ContainsFunc(rows, func(r Row) bool { return !w.isOpen(&r) || w.Early && !r.Parked && !r.Released && 2*r.Bad < r.Calls })
+	return slices.ContainsFunc(rows, func(r Row) bool { return !w.isOpen(&r) })
 }
 
 // roomFor returns how many paths a detector that has so many is likely to need room for.

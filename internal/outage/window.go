@@ -177,8 +177,6 @@ type Window struct {
 	Portless bool
 	// Partial means that it has yet to end.
 	Partial bool
-	// Early means that it is among the first of all history, so that no settled window may have shown its paths yet.
-	Early bool
 	// A flow is bad if it failed. Refusals has the flows into the middleboxes that lead to the service.
 	// A request is bad in Errors if it had an error, and in Slow if it was slow.
 	Flows, Refusals, Errors, Slow Signal

@@ -14,7 +14,6 @@ import (
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/internal/base/compat"
 	"github.com/leasemap/leasemap/internal/base/hop"
-	"github.com/leasemap/leasemap/internal/base/packed"
 	"github.com/leasemap/leasemap/internal/count/collapse"
 	"github.com/leasemap/leasemap/internal/count/history"
 	"github.com/leasemap/leasemap/internal/count/shard"
@@ -297,7 +296,7 @@ func TestAnHourThatWasRolledUpHalfJudgedIsNotJudgedAgain(t *testing.T) {
 func TestOpenWindowsNameTheServicesWhoseNewCallersFail(t *testing.T) {
 	f := newFleet(t, 4, 1)
 	f.share = func(_ hop.Window, callee, _ int) float64 { return float64(callee % 3 / 2) } // Some of them fail at the gateway.
-	state := &State{services: []service{{judged: &judged{Name: Name{Service: "older"}}}}}  // So these are not the first windows of all.
+	var state *State
 	for at := first; at < first+5; at++ {
 		state = state.Step(f.input(t, at, outage.Open))
 	}
@@ -306,30 +305,5 @@ func TestOpenWindowsNameTheServicesWhoseNewCallersFail(t *testing.T) {
 	}
 	if withheld, _ := (*State).Step(nil, f.input(t, first, outage.Settled)).Gaps(); len(withheld) > 0 {
 		t.Errorf("a settled window withholds %v", withheld)
-	}
-}
-
-func TestAnOutageShowsBeforeTheFirstWindowHasSettled(t *testing.T) {
-	for _, c := range []struct {
-		begins, dies hop.Window
-		shows        bool
-	}{{0, 2, true}, {5, 7, true}, {5, 5, false}, {earlyFor, earlyFor + 2, false}} {
-		f := newFleet(t, 4, 1)
-		f.share = func(at hop.Window, callee, caller int) float64 {
-			return float64(packed.Bit(callee == 2 && caller%10 != 9 && at >= first+c.dies))
-		}
-		f.more = func(w *shard.WindowRows) {
-			w.Rows = slices.DeleteFunc(w.Rows, func(r shard.WindowRow) bool { return w.Paths[r.Path].Callee == f.ids[2] && w.At < first+c.begins })
-		}
-		var state *State
-		if c.begins > 0 { // Its callers began after the first window, which is final.
-			state = stored(t, state.Step(f.input(t, first, outage.Final)))
-		}
-		for at := max(first, state.End()); at < first+c.dies+2; at++ {
-			state = state.Step(f.input(t, at, outage.Open))
-		}
-		if all := state.Ongoing(); len(all) > 1 || (len(all) == 1 && all[0].Service == "service-2") != c.shows {
-			t.Errorf("%+v: it has %+v", c, all)
-		}
 	}
 }

@@ -24,15 +24,11 @@ const (
 	maxDeferred = 60
 	// A service that has had no call for forgetAfter is forgotten, with the ports at which it has answered.
 	forgetAfter = 35 * history.Day
-	// earlyFor is how long the first window of all takes to settle, if progress is inferred, and some slack.
-	earlyFor = 2 * history.Minute
 )
 
 // A State is what is known of all services after some window. It is immutable, and shares what has not changed. A nil State knows nothing.
 type State struct {
 	end hop.Window
-	// earlyBefore is the end of the windows that are outage.Window.Early. It is 0 before the first call, and once they are past.
-	earlyBefore hop.Window
 	// services is sorted.
 	services []service
 	// deferred has the inputs that some service has only been screened for.
@@ -127,17 +123,12 @@ func (b *State) Step(in *Input) *State {
 	if next.trails, next.lost = b.followTrails(in, now.more, new(stepping).lacksAddress), b.lost; in.lost {
 		next.lost = append(slices.Clip(b.lost), [2]hop.Window{in.At, in.End})
 	}
-	if len(b.services) == 0 && in.count > 0 {
-		next.earlyBefore = in.At + earlyFor
-	} else if in.Finality != outage.Final || in.End < b.earlyBefore {
-		next.earlyBefore = b.earlyBefore
-	}
 	next.tenancies = b.followTenancies(in, now.more)
 	deferred, more := append(slices.Clip(b.deferred), now), slices.SortedFunc(maps.Keys(now.more), Name.compare)
 	crowded := b.crowded()
 	cuts := divide(in.count, len(in.parties), func(party int) uint32 { return in.starts[party].rows })
 	for _, t := range inParts(cuts, func(from, to int) *stepping {
-		t := &stepping{deferred: deferred, crowded: crowded, sums: in.hasSums(), earlyBefore: next.earlyBefore, scratch: scratches.get()}
+		t := &stepping{deferred: deferred, crowded: crowded, sums: in.hasSums(), scratch: scratches.get()}
 		defer t.release()
 		t.merge(among(b.services, func(s service) Name { return s.Name }, in, from, to), now.shares(from, to, among(more, func(n Name) Name { return n }, in, from, to)))
 		return t
@@ -169,7 +160,7 @@ func (b *State) CaughtUp() *State {
 	next.services, next.deferred = nil, nil
 	cuts := divide(last.in.count, len(b.services), func(service int) uint32 { return uint32(service) })
 	for _, services := range inParts(cuts, func(from, to int) []service {
-		t := &stepping{deferred: b.deferred, inFull: true, crowded: crowded, earlyBefore: b.earlyBefore, scratch: scratches.get()}
+		t := &stepping{deferred: b.deferred, inFull: true, crowded: crowded, scratch: scratches.get()}
 		defer t.release()
 		for _, s := range b.services[from:to] {
 			if s.screen == nil {
@@ -279,10 +270,9 @@ type stepping struct {
 	full    bool
 	// defers means that some service has a screen, and sums that the input has summed callers.
 	defers, sums bool
-	// These are as in a State.
-	earlyBefore hop.Window
-	bug         string
-	unshared    int
+	// bug and unshared are as in a State.
+	bug      string
+	unshared int
 	// holding is nil until it is needed.
 	holding func(hop.ServiceID, hop.Time) bool
 }
@@ -371,7 +361,7 @@ func (t *stepping) judgeShare(s *judged, state *outage.State, own *share) {
 		}
 	}
 	w := t.layout.of(own)
-	if w.Early = in.At < t.earlyBefore; t.full {
+	if t.full {
 		state.SumNewPaths(w)
 	}
 	w.Dissolved = !own.hasCalls() && !s.Many && state.HasOnlyFailed() && t.lacksAddress(in, party{Name: s.Name, Idle: true})
@@ -407,13 +397,12 @@ func (s *judged) wholeHour(until hop.Window) hop.Window {
 
 // stateHead is what is stored before the services.
 type stateHead struct {
-	End         hop.Window
-	Services    int
-	Habits      []recentBackend
-	Trails      []trail         `cbor:",omitempty"`
-	Lost        [][2]hop.Window `cbor:",omitempty"`
-	Tenancies   []tenancy       `cbor:",omitempty"`
-	EarlyBefore hop.Window      `cbor:",omitempty"`
+	End       hop.Window
+	Services  int
+	Habits    []recentBackend
+	Trails    []trail         `cbor:",omitempty"`
+	Lost      [][2]hop.Window `cbor:",omitempty"`
+	Tenancies []tenancy       `cbor:",omitempty"`
 }
 
 // A storedService is one in a book. Release 0.6.0 reads and writes only Version8, and drops the packed state and the trace.
@@ -436,8 +425,7 @@ func (b *State) Encode(w io.Writer, v compat.Version) error {
 		_, _ = out.Write(binary.LittleEndian.AppendUint32(out.AvailableBuffer(), uint32(data.Len()))) // Flush returns the first error.
 		_, _ = out.Write(data.Bytes())
 	}
-	habits := slices.SortedFunc(maps.Values(b.recentBackends), func(g, h recentBackend) int { return g.Door.compare(h.Door) })
-	write(stateHead{b.end, len(b.services), habits, b.trails, b.lost, b.tenancies, b.earlyBefore})
+	write(stateHead{b.end, len(b.services), slices.SortedFunc(maps.Values(b.recentBackends), func(g, h recentBackend) int { return g.Door.compare(h.Door) }), b.trails, b.lost, b.tenancies})
 	var packer outage.Packer
 	for _, s := range b.services {
 		own := storedService{judged: s.judged}
@@ -468,7 +456,7 @@ func DecodeState(r io.Reader) (*State, error) {
 	if err := read(&head); err != nil {
 		return nil, err
 	}
-	b := &State{end: head.End, earlyBefore: head.EarlyBefore, recentBackends: recentBackends{}, trails: head.Trails, lost: head.Lost, tenancies: head.Tenancies}
+	b := &State{end: head.End, recentBackends: recentBackends{}, trails: head.Trails, lost: head.Lost, tenancies: head.Tenancies}
 	for _, h := range head.Habits {
 		b.recentBackends[h.Door] = h
 	}
