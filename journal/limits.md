@@ -78,7 +78,7 @@ four fifths of that, less what a `ulimit` counts of the program itself, and logs
 |---|---|
 | The figure is under 3 GiB | Has smaller caches and queues and fewer workers, in proportion |
 | Live data takes three quarters of it | Stops labelling edges `likely` for 5 minutes, if it leads control or its copy of the labels is over 4 MiB. Backlogs of flows wait for corrections. Once they have held windows open for a minute, [live flows wait for them](bugs/held-finality-fills-memory.md) |
-| Live data takes seven eighths | Refuses flows for the logs that it leads, but for a backlog that finality waits for, and [heavy questions](../docs/api.md#limits). Leases and other questions go on |
+| Live data takes seven eighths | Refuses flows for the logs that it leads, as with a full disk, and [heavy questions](../docs/api.md#limits). Leases and other questions go on |
 | A file of history has too many different pairs to be built in what is free, at up to 400 bytes each | Answers from its parts, and tries again each minute. Later history stays unpacked too, and takes more disk |
 | Its [connections](../docs/api.md#limits) reach their bound | Ends an idle one for each new one, so `/livez` always answers |
 

@@ -9,7 +9,6 @@ import (
 	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/cluster/replica"
 	"github.com/leasemap/leasemap/internal/count/shard"
-	"github.com/leasemap/leasemap/internal/ingest/flowlog"
 	"github.com/leasemap/leasemap/internal/ingest/join"
 	"github.com/leasemap/leasemap/internal/leases/control"
 )
@@ -28,14 +27,13 @@ func (c cluster) View() (*control.View, join.Leases) {
 }
 
 func (c cluster) Pressure() error {
+	if m := c.n.env.Memory(); m.Short() {
+		return fmt.Errorf("%s is short of memory: it has used nearly all of the %d MiB that its limit leaves for data", c.n.cfg.Replica.Name, m.Limit>>20)
+	}
 	if c.n.starving() {
 		return errors.New(control.StarvingReason)
 	}
-	err := c.n.Host().Pressure()
-	if m := c.n.env.Memory(); err == nil && m.Short() {
-		return fmt.Errorf("%s is %w: it has used nearly all of the %d MiB that its limit leaves for data", c.n.cfg.Replica.Name, flowlog.ErrShortOfMemory, m.Limit>>20)
-	}
-	return err
+	return c.n.Host().Pressure()
 }
 
 func (n *Node) starving() bool {

@@ -18,7 +18,6 @@ The lag of corrections was also overstated. It was the time since a pass had las
 
 **Fix.** Only finality frees that memory, and it waits for the oldest batch. So where memory is tight, live flows overtake a backlog that is 30 s old for 30 s at most. Then the log takes backlogs alone, and each live batch joins them after 5 s.
 Closing pauses while a log refuses, but now goes on [behind such a backlog](../watermarks.md), as it does on a full disk.
-A log whose node is short of memory goes on taking its backlog, while that is within 90 s of what the next window waits for and the node is within its limit.
 A stream's wait holds windows only from its last backlog's batch on, and one that has drained gets the live credit that it once asked for.
 A snapshot encodes one source at a time, and a run gives back the room of its lists once they are short again. The lag is that of the oldest lease that some block lacks.
 
@@ -29,7 +28,7 @@ A snapshot encodes one source at a time, and a run gives back the room of its li
 | Only after 3 minutes | It was tried first. The nodes lived, but their memory was already short |
 | Closing only 5 to 10 minutes behind a refusal, as on a full disk | That try had it. Each new leader waited again, and finality stood still until the run was stopped after 13 minutes |
 | Going by the time in a stream's ask | The second try did. A client raises that only when it lacks no credit, and live credit never came. Finality went on by 2 minutes in 8 |
-| Taking nothing while memory is short | The third try did. The log on the fullest node then held finality, the others filled what was freed, and finality went on by 10 s in 4 minutes |
+| Taking the backlog that finality waits for while memory is short, up to the limit | The third try stalled without that, since the log on the fullest node held finality. The fourth had it. Its nodes then lived at their limit, held elections and answered little for 3 minutes, and finality did not move. It was undone |
 
 **Cost.** On such a node, new edges and outages wait for the backlog. `LeasemapIngestRefusing` fires meanwhile. A sender that the cluster has never heard of, and that is refused then and waits over 30 s to try again, may have late flows.
 

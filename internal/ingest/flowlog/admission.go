@@ -42,9 +42,6 @@ const (
 	// Where memory is tight, live flows overtake held backlogs for overtakingTicks at most.
 	overtakingTicks = int(30 * time.Second / tickEvery)
 
-	// A backlog is due if it is within dueWithin of the flows that the next window to close waits for.
-	dueWithin = 90 * time.Second
-
 	// holderRoom is how many bytes each tick still takes, while stopped, of batches
 	// that a settled window is waiting for. On a full disk see holders.
 	holderRoom = 256 << 10
@@ -84,9 +81,9 @@ type conditions struct {
 	uncounted        int64
 	slow, correcting bool
 	clock, settled   hop.Time
-	// tight is the node's memory, and short says that only that has stopped the log, and is within its limit. The windows from closed on are open.
-	tight, short bool
-	closed       hop.Time
+	// tight is the node's memory, and the windows from closed on are open.
+	tight  bool
+	closed hop.Time
 	// Batches with a flow before settled get the holders' room, and so do all of the laggards.
 	laggards     []string
 	slack, pause time.Duration
@@ -110,17 +107,14 @@ type admission struct {
 	refused *api.Error
 	// keptOut is the earliest time that a sender refused since then may have flows for, or 0 if there is none.
 	keptOut hop.Time
-	// Some backlog has been held for the last heldFor ticks, and still counts as that for heldLeft, or as due for dueLeft.
-	heldFor, heldLeft, dueLeft int
+	// Some backlog has been held for the last heldFor ticks, and still counts as that for heldLeft.
+	heldFor, heldLeft int
 }
 
 // noteHeld is told the earliest flow of a batch that has had to wait.
 func (a *admission) noteHeld(from hop.Time) {
 	if max(from, a.closed) < a.clock.Add(-heldAge) {
 		a.heldLeft = heldTicks
-	}
-	if from < a.closed.Add(a.slack+dueWithin) {
-		a.dueLeft = heldTicks
 	}
 }
 
@@ -142,10 +136,6 @@ func (a *admission) update(c conditions) (refused *api.Error) {
 		a.heldFor = 0
 	}
 	refused, a.refused = cmp.Or(a.refused, a.stopped), nil
-	// Other logs have stopped further on, or will. Memory stays short until this one has caught up.
-	if a.dueLeft = max(0, a.dueLeft-1); a.short && a.oldestFirst() && a.dueLeft > 0 {
-		a.stopped, a.full = nil, false
-	}
 	return refused
 }
 

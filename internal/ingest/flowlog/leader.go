@@ -2,7 +2,6 @@ package flowlog
 
 import (
 	"cmp"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -186,17 +185,15 @@ func (l *leader) conditions(view *control.View) conditions {
 		c.uncounted += l.m.state.Arrears[i].Block.Flows
 	}
 	// Corrections hold much memory until they end, and a backlog would take the time of a lone worker.
-	memory := l.m.cfg.Env.Memory()
-	c.tight, c.closed = memory.Tight(), l.m.state.Closed
+	c.tight, c.closed = l.m.cfg.Env.Memory().Tight(), l.m.state.Closed
 	c.correcting = l.corrections.lag() > maxPassGap && (l.workers.indexers() == 1 || c.tight)
 	c.clock, _ = l.m.cfg.Cluster.Clock()
 	c.slack, c.pause = view.Settings.Slack, view.Settings.OutagePause
-	c.roll = l.m.state.roll(l.intake.roll, memory.Scale(maxSources)) // Only this executor sets it.
+	c.roll = l.m.state.roll(l.intake.roll, l.m.cfg.Env.Memory().Scale(maxSources)) // Only this executor sets it.
 	switch err := l.m.cfg.Cluster.Pressure(); {
 	case err != nil:
 		c.stopped, c.full = api.Errorf(api.CodeOverloaded, "%v", err), true
 		c.settled, c.laggards = l.holders(view)
-		c.short = errors.Is(err, ErrShortOfMemory) && memory.Used <= memory.Limit && parkRefusal(view) == nil && waiting <= maxUndelivered && !l.delivery.full()
 	case parkRefusal(view) != nil: // No batch holds back what would make room.
 		c.stopped, c.full, c.settled = parkRefusal(view), true, 0
 	case waiting > maxUndelivered:

@@ -6,7 +6,6 @@
 package flowlog
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"sync/atomic"
@@ -42,9 +41,6 @@ type Cluster interface {
 	// Report fills in what the load says of the node.
 	Report(control.Report, control.Load)
 }
-
-// ErrShortOfMemory is in a Pressure that has no other cause.
-var ErrShortOfMemory = errors.New("short of memory")
 
 // Config is what a Machine needs from its node.
 type Config struct {

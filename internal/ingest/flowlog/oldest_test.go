@@ -170,25 +170,3 @@ func TestWindowsCloseBehindABacklogThatDrainsUnderOverload(t *testing.T) {
 		}
 	}
 }
-
-func TestALogThatIsShortOfMemoryTakesOnlyTheBacklogThatFinalityWaitsFor(t *testing.T) {
-	for _, c := range []struct {
-		short bool
-		from  int
-		taken bool
-	}{{true, 150, true}, {true, 250, false}, {false, 150, false}} {
-		var a admission
-		for range 2 * overtakingTicks {
-			a.noteHeld(at(c.from))
-			if a.update(conditions{stopped: errQueueFull, full: true, tight: true, short: c.short, clock: at(900), closed: at(0), slack: 100 * time.Second}) == nil {
-				t.Fatal("it does not say that it refuses")
-			}
-		}
-		admits := func(when hop.Time) bool {
-			return a.admit(100, &wire.Batch{Flows: 1, Earliest: int64(when), Latest: int64(when)}, false) == nil
-		}
-		if room := a.room(); room.Live > 0 || admits(at(900)) || (room.Backlog > 0) != c.taken || admits(at(c.from)) != c.taken {
-			t.Errorf("%+v: the room is %+v, or it takes the wrong batches", c, room)
-		}
-	}
-}
