@@ -14,13 +14,17 @@ import (
 // A log is the one that some finished imports were read from if it has their first and last instants, no more lines between, and their path or two of their requests.
 
 // addRereadClaims adds the imports of a log that are in rest, though their lines now read otherwise.
-func (p *planner) addRereadClaims(ctx context.Context, rest *piece, claims []claim) ([]claim, error) {
+func (p *planner) addRereadClaims(ctx context.Context, rest *piece, claims []claim) (_ []claim, err error) {
 	claimed, byPath := namesOf(claims), map[string][]*api.Import{}
 	for _, i := range p.within(rest) {
-		// One that would be sent again must have the very same batches.
-		counted := i.State == api.ImportDone && (i.Uncounted == 0 || i.First.Before(p.earlier.FinalBefore))
-		if counted && i.Origin.Rows > 0 && !p.named[i.Name] && !claimed[i.Name] && !i.First.Before(rest.First) && !i.Last.After(rest.Last) {
+		switch {
+		case i.Origin.Rows == 0 || p.named[i.Name] || claimed[i.Name] || i.First.Before(rest.First) || i.Last.After(rest.Last):
+		case i.State == api.ImportDone && (i.Uncounted == 0 || i.First.Before(p.earlier.FinalBefore)):
 			byPath[i.File] = append(byPath[i.File], i)
+		default:
+			if claims, err = p.addUnfinishedClaim(ctx, rest, i, claims); err != nil {
+				return nil, err
+			}
 		}
 	}
 	for _, path := range slices.Sorted(maps.Keys(byPath)) {
@@ -44,19 +48,12 @@ func (p *planner) addRereadClaims(ctx context.Context, rest *piece, claims []cla
 // endOfReread returns the row before which some imports have all of rest's lines of their times, or 0 if rest is not their log.
 // Lines that follow their latest one and are no later may have come since, so their window is marked unless the count fits.
 func (p *planner) endOfReread(ctx context.Context, rest *piece, imports []*api.Import, others []claim) (end int, err error) {
-	times, flows, pairs := timesOf(imports[0]), 0, map[uint64]bool{}
+	if same, err := p.isLogOf(ctx, rest, imports); !same {
+		return 0, err
+	}
+	times, flows := timesOf(imports[0]), 0
 	for _, i := range imports {
 		times, flows = span{min(times.first, i.First.UnixNano()), max(times.last, i.Last.UnixNano())}, flows+i.Flows
-		for _, sum := range pairsOf(&i.Origin) {
-			pairs[sum] = true
-		}
-	}
-	same := readFrom(imports[0], rest.file)
-	if !same {
-		err = p.eachPair(ctx, rest.flows, rest.scope, func(sum uint64, _ bool) { same = same || pairs[sum] })
-	}
-	if !same || err != nil {
-		return 0, err
 	}
 	var hasFirst, passed bool
 	rows, sinceLatest := 0, 0
@@ -69,7 +66,7 @@ func (p *planner) endOfReread(ctx context.Context, rest *piece, imports []*api.I
 			sinceLatest++
 		}
 	})
-	if hasOthers := rows-(sinceLatest-1) > flows+rest.file.Log.Further; !hasFirst || sinceLatest == 0 || hasOthers {
+	if hasOthers := rows-(sinceLatest-1) > flows+len(rest.file.Log.Further); !hasFirst || sinceLatest == 0 || hasOthers {
 		return 0, err
 	}
 	goneOn := slices.ContainsFunc(others, func(c claim) bool { return c.Origin.Start == end })
@@ -78,4 +75,51 @@ func (p *planner) endOfReread(ctx context.Context, rest *piece, imports []*api.I
 		p.gaps = append(p.gaps, newGap(imports[len(imports)-1].Name, records.Gap{First: w.first, Last: w.last, Missed: records.Missed{Lost: uint64(sinceLatest - 1)}}))
 	}
 	return end, err
+}
+
+// isLogOf reports whether a piece has the path of some imports, or two requests in a row that one of them names.
+func (p *planner) isLogOf(ctx context.Context, c *piece, imports []*api.Import) (same bool, err error) {
+	if readFrom(imports[0], c.file) {
+		return true, nil
+	}
+	pairs := map[uint64]bool{}
+	for _, i := range imports {
+		for _, sum := range pairsOf(&i.Origin) {
+			pairs[sum] = true
+		}
+	}
+	err = p.eachPair(ctx, c.flows, c.scope, func(sum uint64, _ bool) { same = same || pairs[sum] })
+	return same && err == nil, err
+}
+
+// addUnfinishedClaim adds an import that is to be sent again. Each of its batches must have the same lines, so it gets only
+// the requests that release 0.6.0 made, and those must be as many as it has, with its first and last instants.
+func (p *planner) addUnfinishedClaim(ctx context.Context, rest *piece, i *api.Import, claims []claim) ([]claim, error) {
+	own, further := *i, rest.file.Log.Further
+	own.Origin.Start, own.Origin.End = rowAfter(i.Origin.Start, further), rowAfter(i.Origin.End, further)
+	keys, parts, err := records.Split(ctx, p.set, rest.flows, func(_ *wire.Flow, _ wire.Scope, at records.Position) bool {
+		_, isFurther := slices.BinarySearch(further, at.Row)
+		return !isFurther && own.Origin.Start <= at.Row && at.Row < own.Origin.End
+	})
+	if err != nil || !slices.Contains(keys, true) {
+		return claims, err
+	}
+	former := p.newPiece(rest.file, parts[slices.Index(keys, true)], i.Digest)
+	if former.Flows != i.Flows || timesOf(&former.Import) != timesOf(i) {
+		return claims, nil
+	}
+	if same, err := p.isLogOf(ctx, former, []*api.Import{i}); !same {
+		return claims, err
+	}
+	return append(claims, claim{&own, former}), nil
+}
+
+// rowAfter returns the row that follows so many which are not among some further ones.
+func rowAfter(rows int, further []int) int {
+	for _, row := range further {
+		if row < rows {
+			rows++
+		}
+	}
+	return rows
 }

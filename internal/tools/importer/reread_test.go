@@ -13,6 +13,8 @@ import (
 
 	"github.com/leasemap/leasemap/api"
 	"github.com/leasemap/leasemap/client"
+	"github.com/leasemap/leasemap/internal/testkit/ingesttest"
+	"github.com/leasemap/leasemap/internal/tools/records"
 )
 
 // requestsAt returns a log with a request at each of some milliseconds, and the status that a function gives each.
@@ -82,5 +84,36 @@ func TestAnAccessLogThatHasGainedEarlierLinesIsRefused(t *testing.T) {
 				t.Errorf("with lines at %v, got %v", ms, err)
 			}
 		}
+	}
+}
+
+// At first no line has an internal redirect, which is as release 0.6.0 read them.
+func TestAnUnfinishedImportOfAnAccessLogIsFinishedThoughItsReadingChanges(t *testing.T) {
+	j, path := job{t: t, cluster: startCluster(t)}, filepath.Join(t.TempDir(), "log")
+	c, err := client.New(client.Config{Nodes: j.cluster.Nodes})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	load := func(lines int, odd string) (Result, error) {
+		var text strings.Builder
+		for n := range lines {
+			fmt.Fprintf(&text, "leasemap=\"%d.001 0.001 10.0.0.1 10.0.0.2 80 200 files %s | - - - -\"\n", start+n, []string{odd, "10.0.0.4:80 | 200"}[min(n%5, 1)])
+		}
+		j.save(path, text.String())
+		set, err := records.Load(t.Context(), []string{path}, nil, records.Options{Logs: []string{path}, LogFormat: "nginx"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer set.Close()
+		return Import(t.Context(), c, set, Options{Patience: time.Minute, More: lines < 30})
+	}
+	_, first := load(10, "10.0.0.4:80 | 200")
+	j.cluster.Inject(func(ingesttest.Attempt) ingesttest.Fault { return ingesttest.Fault{Refuse: api.CodeForbidden} })
+	_, second := load(20, "10.0.0.4:80 | 200")
+	j.cluster.Inject(nil)
+	got, err := load(30, "10.0.0.3:80 : 10.0.0.4:80 | 200 : 200")
+	if first != nil || second == nil || err != nil || got.Flows[client.Saved] != 10+12 || len(holding(j.cluster)) > 0 {
+		t.Errorf("it saved %v, and %q hold, after %v, %v and %v", got.Flows, holding(j.cluster), first, second, err)
 	}
 }

@@ -48,8 +48,8 @@ func (s *Set) Requests(dst []wire.Request, b *Batch) ([]wire.Request, error) {
 // A Log tells how the lines of an access log were read.
 type Log struct {
 	accesslog.Tally
-	// Further counts the requests that release 0.6.0 did not make of its lines: a line's earlier ones, and stalled connections.
-	Further int
+	// Further has, in order, the rows of the requests that release 0.6.0 did not make: a line's earlier ones, and stalled connections.
+	Further []int
 	// Bad is the error of the first line that could not be read.
 	Bad error
 }
@@ -94,7 +94,9 @@ func (c *collector) readLog(r io.Reader, opts *Options) error {
 		}
 		switch {
 		case counts:
-			log.Further += len(parser.Earlier) + int(packed.Bit(request.Stalled))
+			for n := range len(parser.Earlier) + int(packed.Bit(request.Stalled)) {
+				log.Further = append(log.Further, c.rows[scope]+len(held)+n)
+			}
 			if held = append(append(held, parser.Earlier...), request); len(held) >= 2*accesslog.LateBy {
 				release(accesslog.LateBy)
 			}
