@@ -1,6 +1,7 @@
 package outage_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/leasemap/leasemap/internal/outage"
@@ -24,6 +25,11 @@ func TestOnlyAResolverExplainsErrorsForWhichItsVictimFoundNoBackend(t *testing.T
 		cause := down("ingress").ranked("cause")
 		cause[0].Victims[0].Relay, cause[0].Victims[0].Ports = true, []uint16{c.port}
 		catalog := new(scene).repeat(10, outage.Window{Errors: signal(served)}).repeat(10, outage.Window{Errors: signal(failed), Unready: c.unready}).ranked("catalog")
-		wantPages(t, name, append(cause, catalog...), c.want...)
+		wantPages(t, name, slices.Concat(cause, catalog), c.want...)
+		cause[0].Victims[0].LastBad -= 5
+		wantPages(t, name+", and then stop", slices.Concat(cause, catalog), "cause", "catalog")
+		cause[0].Victims[0].LastBad += 5
+		cause[0].Victims[0].Recent.Bad /= 5
+		wantPages(t, name+", in part", slices.Concat(cause, catalog), "cause", "catalog")
 	}
 }
