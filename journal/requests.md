@@ -82,7 +82,7 @@ About 170 odd requests were played through HAProxy 2.6, nginx 1.22 and Traefik 3
 
 | Case | Tried or weighed | Chosen |
 |---|---|---|
-| HAProxy's `-1 CD--` | Always an upload that was broken off. But a cancelled stream of HTTP/2 has that line too, so a hung gRPC service would never page | No error only for a POST, PUT or PATCH of HTTP/1. Under `option abortonclose`, such a client that resets while it waits is missed |
+| HAProxy's `-1 CD--` | Always an upload that was broken off. But a cancelled stream of HTTP/2 has that line too, so a hung gRPC service would never page | No error only for a POST, PUT or PATCH of HTTP/1 whose backend has answered in the last 10 s |
 | nginx's 502 with no attempt | The proxy's own, since it could not look a name up. But Docker's DNS drops the name of a dead container | The upstream's. Only 500 is nginx's own |
 | Traefik's 500 with no service | The proxy's own. But its provider for the Gateway API answers so for a Service that it can't load | The proxy's own, but for an empty one of that provider |
 | `X-Accel-Redirect` | One request, for the first backend. The second one's edge would then have only errors | A request for each backend that answered |
@@ -198,7 +198,7 @@ Hints and samples use flows only.
 | A retry | The last server that was tried. `0.0.0.1`, which ingress-nginx tries when it has none, is no server |
 | The server did not answer, and its address has changed hands since it last did, or that was over an hour ago | No backend, and so [its upstream's service](#requests) |
 | nginx fetched an error page, or fell back to another upstream | The server that failed. If none did, it has no backend |
-| The proxy ran out of something, could not ask an auth service, or answered by a rule | The proxy |
+| The proxy ran out of something, or could not ask an auth service | The proxy |
 | Traefik may have fetched an error page | No backend, since the line then names only the page's server. That is assumed unless the service has its router's name, has served that router, or is that of an Ingress or the Gateway API, or the reply has no page |
 | Traefik's server is a host name | No backend |
 | A sidecar or a waypoint could not reach its backend | The Service's address that the client called, since a dead pod's address may have a new tenant |

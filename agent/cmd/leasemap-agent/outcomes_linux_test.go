@@ -74,7 +74,7 @@ func TestRealProxiesLinesHaveTheRightOutcomeAndBackend(t *testing.T) {
 			"http-request silent-drop if { path /dropped }\nhttp-request return status 503 if { path /closed }\nuse_backend empty if { path /empty }\n" +
 			"use_backend impatient if { path /stall }\nbackend empty\nbackend impatient\ntimeout server 1s\nserver a CHECKOUT",
 			[][2]string{{"/checkout/socket", good}, {"/stall", failed}, {"/tarpit", turnedAway}, {"/limited", turnedAway}, {"/checkout/broken", failed},
-				{"/dropped", turnedAway}, {"/closed", own}, {"/empty", noServer}}},
+				{"/dropped", turnedAway}, {"/closed", noServer}, {"/empty", noServer}}},
 		{"traefik", "    paged: {rule: 'PathPrefix(`/paged`)', service: checkout, middlewares: [pages]}\n    other: {rule: 'PathPrefix(`/other`)', service: dead}\n" +
 			"    guarded: {rule: 'PathPrefix(`/guarded`)', service: checkout, middlewares: [auth]}\n" +
 			"  middlewares:\n    auth: {forwardAuth: {address: 'http://DEAD'}}\n    pages: {errors: {status: ['500'], service: pages, query: /broken}}\n",

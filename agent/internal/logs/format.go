@@ -64,8 +64,8 @@ func (f *follower) sample() {
 			_, ok, err := l.Parse(line)
 			l.judge(file, line, ok, err)
 		}
-		if !file.Pod.IsValid() {
-			file.Pod, file.Gateway = l.Pod, l.Gateway
+		if !file.Pod.IsValid() && len(file.Down) == 0 {
+			file.Inherit(&l.Memory)
 		}
 		l.Memory, l.Tally = accesslog.Memory{}, accesslog.Tally{}
 	}

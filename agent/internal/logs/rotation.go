@@ -270,9 +270,7 @@ func (p *pool) start(f *file, gone []*file, s scan) bool {
 			continue
 		}
 		isNext, replaces = f.live, replaces || other.handle == nil || other.deleted
-		if other.Pod.IsValid() {
-			f.Pod, f.Gateway = other.Pod, other.Gateway
-		}
+		f.Inherit(&other.Memory)
 	}
 	switch history := s.isHistory(f.log); {
 	case len(f.Head) == 0 && !isNext && (!f.live || !history): // A copy may have any name, and is empty at first.

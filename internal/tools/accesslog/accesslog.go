@@ -94,6 +94,8 @@ type entry struct {
 	covered bool
 	// own says that the proxy made its error, and unnamed that nginx has no $proxy_host for its attempts.
 	own, unnamed bool
+	// midUpload says that it had that cause.
+	midUpload bool
 	// attempts are those of nginx's that decided it. Earlier are those that other backends answered first, as with X-Accel-Redirect.
 	attempts group
 	earlier  []group
@@ -141,8 +143,18 @@ type Memory struct {
 	Pod     netip.Addr `json:"pod,omitzero"`
 	// Nested is where a sidecar sees a client that is inside its pod, as a virtual machine is.
 	Nested netip.Addr `json:"nested,omitzero"`
+	// Down has the backends that HAProxy has said to have no server.
+	Down []string `json:"down,omitempty"`
 	// Breaks are those in nginx's error log that no request has had yet.
 	Breaks []replyBreak `json:"breaks,omitempty"`
+}
+
+// Inherit takes what another file of the same log has shown of its proxy.
+func (m *Memory) Inherit(other *Memory) {
+	if other.Pod.IsValid() {
+		m.Pod, m.Gateway, m.Nested = other.Pod, other.Gateway, other.Nested
+	}
+	m.Down = other.Down
 }
 
 // Parse reads a line, and adds it to the tally. It returns false and no error for one that stands for no request, such as a diagnostic.
@@ -291,6 +303,9 @@ func (p *Parser) request(e *entry, wrapped bool) (wire.Request, error) {
 		converted.Upstream = wire.UpstreamID([]byte(e.upstream))
 	}
 	converted.SilentSeconds = p.Answers.silence(&converted, e.covered || e.unanswered && e.failed())
+	if e.midUpload && converted.SilentSeconds > hungAfter && converted.SilentSeconds != deferred {
+		converted.Status = noReply
+	}
 	return converted, nil
 }
 

@@ -69,10 +69,12 @@ func (e *entry) takeFlags(f *envoyLine) {
 		c = max(c, responseFlags[flag])
 	}
 	switch {
+	case c == byClient && e.status != noReply && f[envoyBackend] != none: // The status may be the backend's.
+		c = byUpstream
 	case c == byRule:
 		e.status = http.StatusTooManyRequests
 	case c == byUpstream && e.status == noReply && f.has("DC", "DR") && f.wasUploading():
-		c = byClient
+		c = midUpload
 	case c == byUpstream && e.status == noReply && f.has("DC", "DR"):
 		e.status = abandoned(f[envoyBackend] != none || f[envoyCluster] != none)
 	case c == byUpstream && f.madeByFilter():

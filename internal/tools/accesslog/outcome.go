@@ -23,6 +23,8 @@ const (
 	proxyFailed
 	// byClient is for a request that was malformed, or never finished.
 	byClient
+	// midUpload is for one whose client left before the end of its body, as it also does if the backend takes none of that.
+	midUpload
 	// byRule is for one that was denied, as for a rate.
 	byRule
 	// noRoute is for one that the proxy does not serve.
@@ -36,8 +38,11 @@ const (
 	clientClosed = 499
 )
 
+// hungAfter is how many seconds a backend must have answered nobody for an upload that was broken off to be its error.
+const hungAfter = 10
+
 // harmless has the status that stands in for an error's, for each cause that makes none.
-var harmless = map[cause]int64{byClient: http.StatusBadRequest, byRule: http.StatusTooManyRequests, noRoute: http.StatusNotFound}
+var harmless = map[cause]int64{byClient: http.StatusBadRequest, midUpload: http.StatusBadRequest, byRule: http.StatusTooManyRequests, noRoute: http.StatusNotFound}
 
 // endBy gives an entry the status and the ends that follow from a cause.
 func (e *entry) endBy(c cause) {
@@ -48,7 +53,7 @@ func (e *entry) endBy(c cause) {
 		return
 	}
 	if status, ok := harmless[c]; ok {
-		e.status, e.covered = status, true
+		e.status, e.covered, e.midUpload = status, true, c == midUpload
 	} else if c == byProxy || c == proxyFailed {
 		e.backend, e.upstream, e.own = netip.AddrPort{}, none, true
 	}

@@ -237,18 +237,28 @@ func TestHAProxyGoesByTheTerminationState(t *testing.T) {
 			"400 PH--", "-1 PD--", "200 PR--", "302 LC--", "302 LH--", "200 KD--", "200 UD--"},
 		noError: {"- -1 CR--", "- 400 CR--", "- 408 cR--", "- 500 PT--", "- 400 PR--", "- 403 PR--", "- 503 PR--", "- -1 PR--", "- 0 PR--", "- 302 LR--"},
 		backends: {"500 --VN", "200 SD--", "200 sD--", "200 SL--", "200 DD--", "-1 DH--", "400 CH--", "-1 CH--", "-1 CD--", "503 CC--", "503 CQ--", "503 sQ--",
-			"503 SC--", "503 sC--", "502 SH--", "504 sH--", "502 PH--", "200 PD--", "503 LH--"},
-		upstreams: {"- 503 SC--", "- 503 sQ--", "- 503 CQ--"},
-		proxysOwn: {"- 500 PR--", "- 503 LR--", "503 PC--", "500 PH--", "503 RC--", "- 500 RR--", "200 RD--", "500 IH--", "200 ID--", "-1 KH--", "503 KC--", "-1 UH--"},
+			"503 SC--", "503 sC--", "502 SH--", "504 sH--", "502 PH--", "200 PD--", "503 LH--", "503 CD--", "500 cD--", "500 CL--"},
+		upstreams: {"- 503 LR--", "- 503 SC--", "- 503 sQ--", "- 503 CQ--"},
+		proxysOwn: {"- 500 PR--", "503 PC--", "500 PH--", "503 RC--", "- 500 RR--", "200 RD--", "500 IH--", "200 ID--", "-1 KH--", "503 KC--", "-1 UH--"},
 	} {
 		for _, outcome := range outcomes {
 			check(t, "haproxy", when(outcome, want, line(outcome, "0/0/0/0/0", "GET / HTTP/1.1")))
 		}
 	}
+	answeredAt := func(second string) string {
+		return strings.Replace(line("200 ----", "0/0/0/0/0", "GET / HTTP/1.1"), "28.555 0", second+".555 0", 1)
+	}
+	unrouted, down := line("- 503 SC--", "-1/-1/-1/-1/0", "GET / HTTP/1.1"), "haproxy[7]: backend pool has no server available!"
 	check(t, "haproxy",
 		when("an upload that is broken off", good, line("-1 CD--", "0/0/0/-1/200", "POST /upload HTTP/1.1")),
 		when("a gRPC call that is cancelled", backends, line("-1 CD--", "0/0/0/-1/200", "POST http://shop/Pay HTTP/2.0")),
-		when("a host that is not served", noError, line("- 503 SC--", "-1/-1/-1/-1/0", "GET / HTTP/1.1")))
+		when("an upload to a server that answers others", good, answeredAt("20"), line("-1 CD--", "0/0/0/-1/200", "POST /upload HTTP/1.1")),
+		when("an upload to a server that has hung", backends, answeredAt("10"), line("-1 CD--", "0/0/0/-1/200", "POST /upload HTTP/1.1")),
+		when("an upload that the server refuses", backends, line("503 CD--", "0/0/0/1/200", "POST /upload HTTP/1.1")),
+		when("a host that is not served", noError, unrouted),
+		when("a route that needs a server", upstreams, down, unrouted),
+		when("a server that is back", noError, down, "Server pool/a is UP, reason: Layer4 check passed", unrouted),
+		when("a backend that serves again", noError, down, answeredAt("20"), unrouted))
 }
 
 func TestTraefikBlamesOnlyARoutersOwnService(t *testing.T) {
@@ -313,7 +323,7 @@ func TestEnvoyGoesByTheResponseFlags(t *testing.T) {
 	for want, outcomes := range map[string][]string{
 		good:      {"200 -", "200 DC", "200 DR", "200 SI", "408 SI", "200 DI", "200 DT", "101 UC", "0 DPE", "409 URX", "200 RL", "503 RL"},
 		noError:   {"- 429 RL", "- 503 RL", "- 403 UAEX", "- 501 DPE", "- 400 IH", "- 404 NR", "- 200 RFCF", "- 301 -"},
-		backends:  {"500 -", "200 UF", "200 UT", "200 URX,UF", "200 UR", "200 UC", "200 UMSDR", "503 LR", "502 UPE", "504 SI", "0 DC", "0 DR", "503 DI,UF"},
+		backends:  {"500 -", "200 UF", "200 UT", "200 URX,UF", "200 UR", "200 UC", "200 UMSDR", "503 LR", "502 UPE", "504 SI", "0 DC", "0 DR", "503 DI,UF", "503 DPE"},
 		upstreams: {"- 200 UH", "- 200 UO", "- 503 NC", "- 503 NR", "- 503 DF", "- 503 DO", "- 503 UDO", "- 504 UT", "- 0 DC", "- 503 Unknown"},
 		proxysOwn: {"- 500 RLSE", "- 200 RLSE", "- 503 UAEX", "- 503 OM", "0 OM", "- 500 NFCF", "- 503 FI", "- 503 DI,FI", "- 503 LH", "0 DT", "- 500 -", "- 500 DI"},
 	} {

@@ -89,7 +89,7 @@ func (p *Parser) traefikObject(line string) (entry, error) {
 		e.status = abandoned(f[traefikBackend] != "")
 	}
 	if (e.status == noReply || e.status == http.StatusGatewayTimeout) && wasUploading(&f) { // The wait for a reply begins after the body.
-		e.endBy(byClient)
+		e.endBy(midUpload)
 	}
 	return e, nil
 }

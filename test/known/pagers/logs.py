@@ -88,4 +88,16 @@ def traefik_page(c):
     return not logged(c, "db", "errors") and "the service's own error is Traefik's"
 
 
-choose([forwarded, stale_endpoint, broken_reply, traefik_page])
+def hung_upload(c):
+    """db hangs, and web gives up waiting for 100 Continue. In the control db has been silent for longer."""
+    f = fleet()
+
+    def haproxy(t, status, state):
+        ends = f"{f.ips['web']} {f.ips['box']} 80 {status} {f.ips['db']} 80 db"
+        return f'fe db/a 0/0/0/-1/500 {status} 0 - - {state} 1/1/0/0/0 0/0 leasemap="{t:.3f} 500 500 {ends}" "POST / HTTP/1.1"'
+
+    read(c, f, "haproxy", [haproxy(AT - (30 if CONTROL else 5), 200, "----"), haproxy(AT, -1, "CD--")])
+    return not logged(c, "db", "errors") and "a request that db never took is no error"
+
+
+choose([forwarded, stale_endpoint, broken_reply, traefik_page, hung_upload])
