@@ -82,7 +82,7 @@ About 170 odd requests were played through HAProxy 2.6, nginx 1.22 and Traefik 3
 
 | Case | Tried or weighed | Chosen |
 |---|---|---|
-| HAProxy's `-1 CD--` | Always an upload that was broken off. But a cancelled stream of HTTP/2 has that line too, so a hung gRPC service would never page | No error only for a POST, PUT or PATCH of HTTP/1 whose backend has answered in the last 10 s |
+| HAProxy's `-1 CD--` | Always an upload that was broken off. But a cancelled stream of HTTP/2 has that line too, so a hung gRPC service would never page | No error only for a POST, PUT or PATCH of HTTP/1 whose backend has just answered another request |
 | nginx's 502 with no attempt | The proxy's own, since it could not look a name up. But Docker's DNS drops the name of a dead container | The upstream's. Only 500 is nginx's own |
 | Traefik's 500 with no service | The proxy's own. But its provider for the Gateway API answers so for a Service that it can't load | The proxy's own, but for an empty one of that provider |
 | `X-Accel-Redirect` | One request, for the first backend. The second one's edge would then have only errors | A request for each backend that answered |

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -303,8 +304,8 @@ func (p *Parser) request(e *entry, wrapped bool) (wire.Request, error) {
 		converted.Upstream = wire.UpstreamID([]byte(e.upstream))
 	}
 	converted.SilentSeconds = p.Answers.silence(&converted, e.covered || e.unanswered && e.failed())
-	if e.midUpload && converted.SilentSeconds > hungAfter && converted.SilentSeconds != deferred {
-		converted.Status = noReply
+	if e.midUpload && p.Answers.isAnswering(&converted) {
+		converted.Status = http.StatusBadRequest
 	}
 	return converted, nil
 }

@@ -101,6 +101,12 @@ func (a *Answers) silence(r *wire.Request, unanswered bool) uint32 {
 	return 0
 }
 
+// isAnswering reports whether a request's backend has answered another that began no earlier than the second before it.
+func (a *Answers) isAnswering(r *wire.Request) bool {
+	last, has := a.last[answererOf(r.Upstream, r)]
+	return has && last >= startOf(r)-1
+}
+
 func startOf(r *wire.Request) (second int64) {
 	return (r.Time - r.Duration - r.Precision) / int64(time.Second)
 }

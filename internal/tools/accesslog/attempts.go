@@ -112,7 +112,7 @@ func (e *entry) takeAttempts(servers, statuses string) {
 		}
 	}
 	switch {
-	case e.backend.IsValid() && g.end != none:
+	case e.backend.IsValid() && g.end != none, g.failed():
 	case e.status == http.StatusInternalServerError: // It ran out of something, or could not ask an auth service. With no server it gives 502 or 503.
 		e.endBy(byProxy)
 	case servers == none && (e.status == http.StatusNotImplemented || e.status == http.StatusHTTPVersionNotSupported):

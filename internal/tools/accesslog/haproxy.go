@@ -81,7 +81,9 @@ func (e *entry) takeTermination(by, phase byte, line string) {
 		e.status = noReply
 	case (by == 'C' || by == 'c') && phase == 'R':
 		e.endBy(byClient)
-	case by == 'c' && (phase == 'H' || e.status == noReply), by == 'C' && e.status == noReply && isUpload.MatchString(line):
+	case by == 'c' && (phase == 'H' || e.status == noReply): // It was ready for more of the body.
+		e.endBy(byClient)
+	case by == 'C' && e.status == noReply && isUpload.MatchString(line):
 		e.endBy(midUpload)
 	case by == 'C', by == 'c': // The status is the server's. With none the client gave up on it, by a reset or by cancelling a stream of HTTP/2.
 	case by == 'S', by == 's', by == 'D':

@@ -73,7 +73,7 @@ func (e *entry) takeLengths(text string) {
 	}
 	var r reader
 	sent, stated, received := r.number(f[2]), r.number(f[3]), r.number(f[4])
-	if e.whole = r.err == nil && received >= stated; r.err == nil && !e.whole && (received > 0 || sent == 0) {
+	if e.whole = r.err == nil && received >= stated; r.err == nil && !e.whole && (received > 0 || sent == 0 && !e.unnamed) {
 		e.status = noReply
 	}
 }

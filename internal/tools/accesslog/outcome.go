@@ -23,7 +23,7 @@ const (
 	proxyFailed
 	// byClient is for a request that was malformed, or never finished.
 	byClient
-	// midUpload is for one whose client left before the end of its body, as it also does if the backend takes none of that.
+	// midUpload is for one whose client left before the end of its body, as it also does if the backend has hung. It stays an error unless that is seen to answer.
 	midUpload
 	// byRule is for one that was denied, as for a rate.
 	byRule
@@ -38,11 +38,8 @@ const (
 	clientClosed = 499
 )
 
-// hungAfter is how many seconds a backend must have answered nobody for an upload that was broken off to be its error.
-const hungAfter = 10
-
 // harmless has the status that stands in for an error's, for each cause that makes none.
-var harmless = map[cause]int64{byClient: http.StatusBadRequest, midUpload: http.StatusBadRequest, byRule: http.StatusTooManyRequests, noRoute: http.StatusNotFound}
+var harmless = map[cause]int64{byClient: http.StatusBadRequest, byRule: http.StatusTooManyRequests, noRoute: http.StatusNotFound}
 
 // endBy gives an entry the status and the ends that follow from a cause.
 func (e *entry) endBy(c cause) {
@@ -52,8 +49,9 @@ func (e *entry) endBy(c cause) {
 	if !e.failed() {
 		return
 	}
+	e.midUpload = c == midUpload
 	if status, ok := harmless[c]; ok {
-		e.status, e.covered, e.midUpload = status, true, c == midUpload
+		e.status, e.covered = status, true
 	} else if c == byProxy || c == proxyFailed {
 		e.backend, e.upstream, e.own = netip.AddrPort{}, none, true
 	}

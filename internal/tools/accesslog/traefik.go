@@ -98,8 +98,9 @@ func (p *Parser) traefikObject(line string) (entry, error) {
 // For the Gateway API a service with no endpoints gives an empty 500.
 func hadNoServer(f *[traefikFields]string, status int64) bool {
 	size, err := strconv.Atoi(f[traefikBytes])
-	inOwnWords := err != nil || size == len("no available server\n") || size == len("Service Unavailable")
-	return f[traefikService] != "" || status == http.StatusServiceUnavailable && inOwnWords || size == 0 && strings.HasSuffix(f[traefikRouter], "@kubernetesgateway")
+	isBalancers := status == http.StatusServiceUnavailable && (err != nil || size == len("no available server\n"))
+	isBreakers := size > 0 && size == len(http.StatusText(int(status)))
+	return f[traefikService] != "" || isBalancers || isBreakers || size == 0 && strings.HasSuffix(f[traefikRouter], "@kubernetesgateway")
 }
 
 // wasUploading reports whether a part of the request's body had been passed on, and not all.

@@ -96,7 +96,7 @@ def hung_upload(c):
         ends = f"{f.ips['web']} {f.ips['box']} 80 {status} {f.ips['db']} 80 db"
         return f'fe db/a 0/0/0/-1/500 {status} 0 - - {state} 1/1/0/0/0 0/0 leasemap="{t:.3f} 500 500 {ends}" "POST / HTTP/1.1"'
 
-    read(c, f, "haproxy", [haproxy(AT - (30 if CONTROL else 5), 200, "----"), haproxy(AT, -1, "CD--")])
+    read(c, f, "haproxy", [haproxy(AT - (30 if CONTROL else 1), 200, "----"), haproxy(AT, -1, "CD--")])
     return not logged(c, "db", "errors") and "a request that db never took is no error"
 
 
