@@ -28,6 +28,8 @@ type call struct {
 	direction  direction
 	// confirmed says that only the opener's ACK showed that there was an answer.
 	confirmed bool
+	// unanswered says that a query has passed, and has failed only since nothing came back.
+	unanswered bool
 	// follows says that a datagram came after one the other way, which has yet to be concluded.
 	follows bool
 	// first says that a datagram's sender was the first to be heard in its exchange, and second that it may only be answering that one.
@@ -127,8 +129,8 @@ type findings struct {
 	// doubtBefore is when the kernel last dropped packets. An earlier call's answer may have
 	// been among them.
 	doubtBefore time.Time
-	// carried says that a call has got through this machine, so conntrack has an entry if it is on.
-	carried bool
+	// carried has the latest call that has got through this machine, in IPv4 and in IPv6. Conntrack has its entry if it is on.
+	carried [2]ends
 	// doubt says why some calls may be missing or count twice.
 	doubt  hidden
 	stalls stalls
@@ -137,6 +139,16 @@ type findings struct {
 // sawAllSince reports whether the kernel has dropped no packet since one whose after was this. Its own time
 // can't show that, since a packet with no stamp has the time of its reading.
 func (f *findings) sawAllSince(after time.Time) bool { return !after.Before(f.doubtBefore) }
+
+func (f *findings) carry(e ends) {
+	switch {
+	case !e.src.Addr().IsGlobalUnicast() || !e.dst.Addr().IsGlobalUnicast(): // Any machine has some of those in IPv6.
+	case e.src.Addr().Is4():
+		f.carried[0] = e
+	default:
+		f.carried[1] = e
+	}
+}
 
 func (f *findings) add(c call, sure bool) {
 	switch {

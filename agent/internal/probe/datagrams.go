@@ -153,7 +153,7 @@ func (ds *datagrams) arrive(p *packet) {
 
 // catchUp concludes the datagram before p of its exchange, if that has had its wait. A probe that is behind reads many sweeps between two reports.
 func (ds *datagrams) catchUp(p *packet) {
-	last, wait := ds.waiting[p.key()], refusalWait
+	last, wait := ds.waiting[p.key()], min(refusalWait, ds.sweep*9/10) // The kernel may open a gate a tick early.
 	if p.query {
 		wait = handshakeWait
 	}
@@ -194,7 +194,9 @@ func (ds *datagrams) translate(p *packet) {
 
 // pass takes a packet that the firewall has let through, with its real ends.
 func (ds *datagrams) pass(p *packet) {
-	ds.carried = true
+	if !p.query { // A query needs no entry.
+		ds.carry(p.ends)
+	}
 	d := ds.waiting[p.key()]
 	if d == nil || d.passed || d.isSlow(p.after) {
 		if d != nil && ds.queued {
@@ -281,7 +283,7 @@ func (ds *datagrams) expire(read time.Time) time.Time {
 // a second, so a datagram that it rejects is known by not passing.
 func (ds *datagrams) giveUp(d *datagram, hurried bool) {
 	sure := ds.settlePassing(d) && !d.overtaken
-	if d.failed = d.query || !d.passed; !d.passed {
+	if d.failed, d.unanswered = d.query || !d.passed, d.query && d.passed; !d.passed {
 		d.reach, sure = stoppedHere, sure && (d.query || !hurried || !ds.queued)
 		if !d.query && ds.held.Sub(d.time()) > refusalWait {
 			d.failed, d.reach, d.mayBeHeld = false, leftHere, true

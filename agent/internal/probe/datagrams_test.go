@@ -357,3 +357,20 @@ func TestDatagramThatMayStillBeInAQueueIsOnlyAFailedPossibleCall(t *testing.T) {
 		}
 	}
 }
+
+// The kernel times a gate in ticks, so it may open just before its second is up.
+func TestStreamCountsInEachOfTheShortestSweeps(t *testing.T) {
+	var found findings
+	ds := newDatagrams(&found, func(e ends) (entry, bool) { return entry{e, e.reversed(), true}, true }, time.Second)
+	p := packet{at: time.Now().Add(time.Hour), ends: ends{protoUDP, socket("10.0.0.7:40000"), socket("10.0.0.8")}}
+	for ; p.fingerprint < 10; p.fingerprint++ {
+		p.after = p.at
+		ds.expire(p.at)
+		ds.arrive(&p)
+		ds.pass(&p)
+		p.at = p.at.Add(ds.sweep - 4*time.Millisecond)
+	}
+	if ds.expire(p.at.Add(time.Minute)); len(found.calls) != 10 || found.lost > 0 {
+		t.Errorf("%d of 10 sweeps count, and %d are lost", len(found.calls), found.lost)
+	}
+}

@@ -30,14 +30,30 @@ func withAnyPort(socket netip.AddrPort) netip.AddrPort { return netip.AddrPortFr
 // Those signs give no direction themselves, since the probe may have joined an exchange midway.
 type exchanges struct {
 	// begun has those in which the client is only the end that was heard first, or that conntrack named when the other was.
-	begun memory[exchange]
+	begun exchangeMemory
 	// shown has those that an entry has given their direction. They keep it while there is no entry.
-	shown memory[exchange]
+	shown exchangeMemory
 }
 
+// An exchangeMemory keeps apart those whose ports would not contradict an entry that their server made. So a flood of usual ones can't push them out.
+type exchangeMemory struct{ usual, doubtful memory[exchange] }
+
+func (m *exchangeMemory) of(e exchange) *memory[exchange] {
+	if portRank(e.client) > portRank(e.server) {
+		return &m.usual
+	}
+	return &m.doubtful
+}
+
+func (m *exchangeMemory) add(e exchange) { m.of(e).add(e) }
+
+func (m *exchangeMemory) has(e exchange) bool { return m.of(e).has(e) }
+
 func (es *exchanges) age(now time.Time) {
-	es.begun.age(now, exchangeLasts)
-	es.shown.age(now, exchangeLasts)
+	for _, m := range [...]*exchangeMemory{&es.begun, &es.shown} {
+		m.usual.age(now, exchangeLasts)
+		m.doubtful.age(now, exchangeLasts)
+	}
 }
 
 // direct gives a datagram its direction, and reports whether it is a reply. E is its conntrack entry, if it is tracked.

@@ -73,3 +73,22 @@ func TestStreamThatLostItsFirstEntryCountsWithTheNext(t *testing.T) {
 		}
 	}
 }
+
+func TestFloodOfUsualExchangesDoesNotMakeAServerItsClientsCaller(t *testing.T) {
+	var es exchanges
+	begin := func(from, to netip.AddrPort) direction {
+		c := call{opener: from, dialled: to, callee: to, protocol: protoUDP}
+		es.direct(&c, entry{original: c.dialledEnds(), reply: c.dialledEnds().reversed()}, true)
+		return c.direction
+	}
+	phone, server := socket("10.0.0.7:5062"), socket("10.0.0.8:5060")
+	begin(phone, server)
+	for i := range uint16(2*maxRemembered + 1) {
+		if begin(netip.AddrPortFrom(socket("10.0.0.6").Addr(), ephemeralPorts+i/2), netip.AddrPortFrom(server.Addr(), 8125+i%2)) != directed {
+			t.Fatal("a usual exchange has no direction")
+		}
+	}
+	if begin(server, phone) == directed {
+		t.Error("the server's push is a call")
+	}
+}

@@ -132,7 +132,8 @@ func (hs *handshakes) answer(p *packet) {
 	}
 	delete(hs.routed, handshake{a.callee, a.seq})
 	if accepted {
-		a.callee, a.reach, hs.carried = p.src, answeredThere, true // Even if something other than netfilter's NAT chose it.
+		a.callee, a.reach = p.src, answeredThere // Even if something other than netfilter's NAT chose it.
+		hs.carry(a.dialledEnds())
 	} else {
 		a.refuse(p)
 	}

@@ -489,6 +489,37 @@ func TestMachineWithNoConntrackShowsItsHandshakesAndSaysSo(t *testing.T) {
 	s.want(map[string]int{toCheckout: 2})
 }
 
+func TestEntryFromBeforeDoesNotHideThatConntrackIsOff(t *testing.T) {
+	t.Parallel()
+	m := rig.NewMachine(t)
+	m.Track()
+	m.Guest("10.0.0.9").Serve("10.0.0.9:8080")
+	caller := m.Guest("10.0.0.7")
+	dial(t, caller)
+	m.Nft("delete table inet tracking")
+	s := watch(t, m, DefaultBuffer)
+	dial(t, caller)
+	s.awaitBlind("conntrack is off")
+	if m.Entries() == 0 {
+		t.Error("no entry is left")
+	}
+	m.Track()
+	s.awaitBlind("")
+}
+
+func TestCallsThatAFirewallExemptsDoNotShowConntrackToBeOff(t *testing.T) {
+	t.Parallel()
+	m := rig.NewMachine(t)
+	m.Track()
+	p, err := Open(configFor(m, DefaultBuffer))
+	rig.Check(t, err)
+	defer p.Close()
+	p.found.carry(ends{protoTCP, socket("10.0.0.7:40000"), socket("10.0.0.9")})
+	if p.checkTracking(1) {
+		t.Error("a call with no entry gives the notice")
+	}
+}
+
 func TestDatagramsThatAFirewallStopsFailWithNoICMPError(t *testing.T) {
 	router, caller := pair(t)
 	router.Guest("10.0.0.8").Sink("10.0.0.8:8125")

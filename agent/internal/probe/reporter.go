@@ -65,6 +65,9 @@ type reporter struct {
 	audit     *audit
 	witnesses witnesses
 	hidden    hidden
+	returns   returns
+	// stalls, unless nil, is told where published ports led.
+	stalls *stalls
 }
 
 // appendRecords appends the records of a call. Its flow comes later if the follower holds it.
@@ -97,6 +100,10 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 	}
 	held := false
 	c.uncounted = c.direction != directed || !r.counts(c, m)
+	if !c.uncounted && c.dialled == c.callee && !c.isMasqueraded() && m.isBeyond(c.link, opener) && m.isBeyond(c.calleeLink, c.callee.Addr()) && r.returns.mayHaveMissed(c) {
+		r.hidden.say("this router has seen no answer come back from %s, so its queries may have had theirs another way", c.callee.Addr())
+		c.uncounted = true
+	}
 	// Only the machine that masquerades a call can say that its witness at a published port's backend is no further caller.
 	if !c.uncounted || c.direction == directed && c.isMasqueraded() {
 		held = r.holds(c, m)
@@ -187,6 +194,9 @@ func (r *reporter) appendReleased(dst []api.Flow, limit time.Time) ([]api.Flow, 
 // published port, so the follower is offered it again.
 func (r *reporter) appendFollowed(dst []api.Flow, c *followedCall) (_ []api.Flow, held bool) {
 	if c.backend != c.callee {
+		if r.stalls != nil {
+			r.stalls.lead(c)
+		}
 		if !c.uncounted { // Otherwise its witness must stand unless a flow shows the call.
 			dst = r.witnesses.appendTranslated(dst, &c.call, c.opener.Addr(), c.callee, usualHold)
 		}

@@ -52,3 +52,29 @@ func TestOnlyAConnectionWhoseCalleeHasGoneStallsAndSinceBeforeThat(t *testing.T)
 		}
 	}
 }
+
+func TestStallGoesWhereItsConnectionsPublishedPortLed(t *testing.T) {
+	var ss stalls
+	r := reporter{audit: settledAudit(), stalls: &ss, witnesses: witnesses{sweep: DefaultSweep}}
+	at := func(second int64) *call {
+		return &call{protocol: protoTCP, opener: socket("10.0.0.7:40000"), dialled: socket(published), callee: socket(published), nanos: second * 1e9}
+	}
+	wantStallAt := func(second int64, backend netip.AddrPort) {
+		t.Helper()
+		ss.sample(at(second), &packet{data: 1})
+		ss.sample(at(second+5), &packet{data: 1})
+		if len(ss.found) != 1 || ss.found[0].record().Backend != backend {
+			t.Errorf("the stalls are %+v; want one at %s", ss.found, backend)
+		}
+		ss.found = nil
+	}
+	backend := socket("172.17.0.2")
+	ss.open(at(100))
+	r.appendFollowed(nil, &followedCall{*at(100), backend})
+	ss.repeat(at(105))
+	wantStallAt(110, backend)
+
+	ss.open(at(200)) // Its ends are used again, and a call of the first is released late.
+	r.appendFollowed(nil, &followedCall{*at(105), backend})
+	wantStallAt(210, socket(published))
+}
