@@ -81,7 +81,7 @@ had no clock, and gave every file a start of its own. Three guesses were behind 
 | Close a copy, and open it again at each scan | Failed in the model: a log that has only its banner so far looks like a copy, and was then rotated away unread. It is now held open |
 | Give a lost cursor to any file that has its last line | Failed in the model: a banner is no proof, and one log's cursor read another's history. The shared text must have a request |
 | Take an inode and a banner for the same file | Failed in the model on ext4, which reuses inodes, and never on tmpfs |
-| A floor for any new file whose first line is old | Failed on reading: a proxy that buffers for longer than `--delay` lost a new log's first lines. A log that was seen with no request has no floor |
+| A floor for any new file whose first line is old | Failed: a proxy that buffers for longer than `--delay` [lost a new log's first lines](bugs/quills-2.md) |
 | A floor only for equal heads | Failed in the model: a power cut inside the first kilobyte leaves only the first line in common |
 
 `TestEachLineCountsOnceOrItsTimeHasANotice` plays three sites on a clock of its own, and dates each notice as the cluster does. Even seeds have no fault, and may have no notice.

@@ -41,6 +41,8 @@ type cursor struct {
 	Modified int64 `json:"modified,omitempty"`
 	// Sum is the CRC of its text at that time, or 0. It tells a file that was touched from one that was written to.
 	Sum uint32 `json:"sum,omitempty"`
+	// First is the time of its first request, if it is known to have one. Until then a restart can't tell it from a successor with its inode.
+	First int64 `json:"first,omitempty"`
 	// No request before Offset is later than Latest. Floor is set in a text that may have been read before: its
 	// requests are left out until one is later than that.
 	Latest int64 `json:"latest,omitempty"`
@@ -61,8 +63,9 @@ type file struct {
 	unread bool
 	// deleted says that it had no name at the last refresh, wasLive that it was live at the scan before, and resumed that its cursor was another's.
 	deleted, wasLive, resumed bool
-	// distinct says that it is known to have a request. Until then a restart can't tell it from a successor with its inode.
-	distinct bool
+	// original had all the text of a waiting file, when that had the size copied.
+	original *file
+	copied   int64
 	// wasBare says that it was live and had no request at the last scan. Its lines are then new, however long they were buffered.
 	wasBare bool
 	// sought counts the scans that have looked for the file in vain.

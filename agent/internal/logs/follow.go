@@ -2,6 +2,7 @@
 package logs
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -77,6 +78,8 @@ type checkpoint struct {
 	Patterns []string  `json:"patterns,omitempty"`
 	Began    time.Time `json:"began,omitzero"`
 	Looked   time.Time `json:"looked,omitzero"`
+	// Forgotten is as in a pool.
+	Forgotten []int64 `json:"forgotten,omitempty"`
 	// Held is a batch of the requests that have been read, and are in no spooled one.
 	Held []byte `json:"held,omitempty"`
 }
@@ -146,6 +149,7 @@ func open(cfg Config) (*follower, error) {
 		text: make([]byte, readBytes), complaints: rate.Sometimes{Interval: logEvery},
 	}
 	f.Source, f.Patterns, f.began, f.looked = s.Source, patterns, saved.Began, saved.Looked
+	f.forgotten = saved.Forgotten
 	isOld := saved.Patterns == nil && !saved.Watched.IsZero() // Release 0.6.0 kept neither the time of its last scan nor that of a last line.
 	if isOld {
 		f.looked = saved.Watched.Add(cfg.Delay)
@@ -264,7 +268,7 @@ func (f *follower) step(stopping bool) (more bool, err error) {
 
 // commit spools the next batch with the cursors, or leaves a heartbeat if there is nothing to keep.
 func (f *follower) commit(header wire.Header, held []wire.Request, stopping bool) error {
-	at := checkpoint{Logs: f.cursors(), Patterns: f.Patterns, Began: f.began, Looked: f.looked}
+	at := checkpoint{Logs: f.cursors(), Patterns: f.Patterns, Began: f.began, Looked: f.looked, Forgotten: f.forgotten}
 	if at.Watched = time.Unix(0, header.CompleteBefore); len(held) > 0 {
 		at.Held = f.encoder.AppendLog(nil, wire.Header{}, held)
 	}
@@ -371,7 +375,7 @@ func (f *follower) parse(file *file, lines string) {
 		}
 		switch l.judge(file, line, ok, err); {
 		case ok:
-			file.Latest, file.Floor, file.distinct = max(file.Latest, r.Time), 0, true
+			file.First, file.Latest, file.Floor = cmp.Or(file.First, r.Time), max(file.Latest, r.Time), 0
 			if f.requests = append(append(f.requests, l.Earlier...), r); len(f.requests)%accesslog.LateBy <= len(l.Earlier) {
 				amend()
 			}

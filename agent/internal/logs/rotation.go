@@ -20,6 +20,8 @@ type pool struct {
 	files []*file
 	// waiting has the open files that have no line of their own yet, and so no cursor. Each is a copy, or will come to differ.
 	waiting []*file
+	// forgotten has the First of each cursor that has been dropped, while that is no older than the scan's known.
+	forgotten []int64
 }
 
 // A scan is one look at the disk.
@@ -28,6 +30,8 @@ type scan struct {
 	isHistory func(log string) bool
 	// Each line from before since has counted, has been reported as lost, or is history.
 	since time.Time
+	// A text that begins from known on has not been read, unless it has a cursor or is forgotten.
+	known time.Time
 	// quiet is how long a writer may hold a line back.
 	quiet time.Duration
 	// begins returns the time of the first request in so much of a file, or 0.
@@ -54,7 +58,7 @@ func (p *pool) cursors() map[string][]cursor {
 		if f.log != "" {
 			logs[f.log] = append(logs[f.log], f.cursor)
 		} else if len(f.Head) > 0 {
-			logs[""] = append(logs[""], cursor{Head: f.Head, Size: max(f.Size, f.Offset), Latest: f.Latest, Finished: true})
+			logs[""] = append(logs[""], cursor{Head: f.Head, First: f.First, Size: max(f.Size, f.Offset), Latest: f.Latest, Finished: true})
 		}
 	}
 	for _, f := range p.waiting {
@@ -78,13 +82,15 @@ func (p *pool) update(logs []string, s scan) error {
 	p.doubtGaps(logs, s)
 	slices.SortStableFunc(found, func(a, b *file) int { return cmp.Compare(b.rank(), a.rank()) })
 	for _, f := range found {
+		if f.First == 0 {
+			f.First = s.begins(f, f.Size)
+		}
 		switch {
 		case p.adopt(f, s):
 		case f.deleted:
 			f.close()
 		default:
-			f.distinct = f.distinct || s.begins(f, f.Size) != 0
-			f.wasBare = f.live && !f.distinct
+			f.wasBare = f.live && f.First == 0
 			p.waiting = append(p.waiting, f)
 		}
 	}
@@ -94,7 +100,14 @@ func (p *pool) update(logs []string, s scan) error {
 			f.sought = 0 // Its text may be in the file that can't be read.
 		}
 	}
-	p.files = slices.DeleteFunc(p.files, func(f *file) bool { return (err == nil || f.handle != nil) && f.isOver(s) })
+	p.files = slices.DeleteFunc(p.files, func(f *file) bool {
+		isOver := (err == nil || f.handle != nil) && f.isOver(s)
+		if isOver {
+			p.forgotten = append(p.forgotten, f.First)
+		}
+		return isOver
+	})
+	p.forgotten = slices.DeleteFunc(p.forgotten, func(first int64) bool { return first < s.known.UnixNano() })
 	return err
 }
 
@@ -191,7 +204,7 @@ func (p *pool) reopen(f *file, s scan) bool {
 		f.wasLive = f.wasLive || slices.ContainsFunc(p.files, func(c *file) bool { return c.handle == nil && len(c.Head) == 0 && c.Inode == f.Inode })
 		return false
 	}
-	if f.distinct = s.begins(f, max(earlier.Size, earlier.Offset)) != 0; !f.sharesStart(earlier) {
+	if f.First = s.begins(f, max(earlier.Size, earlier.Offset)); !f.sharesStart(earlier) {
 		f.Overwritten = f.Size
 	}
 	return true
@@ -203,7 +216,7 @@ func (p *pool) doubtGaps(logs []string, s scan) {
 	kept, lost := map[string]bool{}, map[string]bool{}
 	for _, f := range p.files {
 		switch {
-		case !f.distinct && !f.deleted && (f.handle != nil || len(f.Head) == 0):
+		case f.First == 0 && !f.deleted && (f.handle != nil || len(f.Head) == 0):
 		case f.handle != nil && !f.deleted:
 			kept[f.log] = true
 		case !f.Finished:
@@ -224,6 +237,7 @@ func (p *pool) adopt(f *file, s scan) bool {
 		switch {
 		case !f.mayOverlap(other):
 		case other.handle != nil && f.sharesStart(other) && other.hasTailOf(f):
+			f.original, f.copied = other, f.Size
 			return false
 		case other.handle != nil && other.hasTailOf(other):
 			open = append(open, other)
@@ -234,7 +248,6 @@ func (p *pool) adopt(f *file, s scan) bool {
 	if !p.resumeElsewhere(f, s) && !p.start(f, gone, s) {
 		return false
 	}
-	f.distinct = s.begins(f, f.Size) != 0
 	for _, other := range open {
 		if shared := f.sharedLines(other); shared > f.Offset {
 			f.Offset, f.Skipping, f.Latest = shared, false, max(f.Latest, other.Latest)
@@ -277,10 +290,15 @@ func (p *pool) start(f *file, gone []*file, s scan) bool {
 		return false
 	case history:
 		f.skipAll(time.Now())
+	case f.original != nil && f.copied == f.Size && f.original.Offset >= f.Size: // The original has gone, and had been read that far.
+		f.skipAll(time.Unix(0, f.original.Latest))
+		f.Floor, f.original = f.Latest, nil
 	case !isNext && f.Modified != 0 && time.Unix(0, f.Modified).Before(s.since):
 		f.skipAll(time.Unix(0, f.Modified))
 	case !isNext || replaces || len(gone) > 0:
-		if first := s.begins(f, f.Size); first != 0 && time.Unix(0, first).Before(s.since) && !f.wasBare {
+		// A writer may make a new log only as it writes what it has buffered, and for longer than it should.
+		isLate := f.wasBare || f.live && !isNext && f.First >= s.known.UnixNano() && !slices.Contains(p.forgotten, f.First)
+		if f.First != 0 && time.Unix(0, f.First).Before(s.since) && !isLate {
 			s.log.Warn("a new file begins with old lines, as one that is unpacked does, and they are left out", "file", f.handle.Name())
 			f.Floor = max(latest, s.since.UnixNano()-1)
 		}
@@ -300,7 +318,7 @@ func (p *pool) checkCopies(found []*file, s scan) {
 	}
 	for _, f := range found {
 		isNew := !f.live && !f.resumed && f.Offset < f.Size && slices.Contains(p.files, f)
-		if isNew && stayed[f.log] && s.begins(f, f.Size) >= max(f.Floor+1, s.since.UnixNano()) {
+		if isNew && stayed[f.log] && f.First >= max(f.Floor+1, s.since.UnixNano()) {
 			s.lose(fmt.Errorf("%s was copied and truncated; rotate it by renaming", f.log))
 		}
 	}

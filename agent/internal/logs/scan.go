@@ -40,7 +40,7 @@ func (f *follower) scan(now time.Time) {
 			f.addLog(path)
 		}
 	}
-	s := scan{isHistory: isHistory, since: f.since(), quiet: f.Delay, begins: f.begins, lose: f.lose, log: f.Log}
+	s := scan{isHistory: isHistory, since: f.since(), known: later(f.began, now.Add(-maxBehind)), quiet: f.Delay, begins: f.begins, lose: f.lose, log: f.Log}
 	s.doubt = func(log string) { found.noteDirectory(filepath.Dir(log)) }
 	if err := f.update(slices.Sorted(maps.Keys(f.logs)), s); err != nil {
 		f.goBlind(err)

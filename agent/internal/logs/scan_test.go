@@ -163,3 +163,50 @@ func TestLinesOfANewLogCountThoughTheClockWasSetBack(t *testing.T) {
 		s.want(1, false)
 	})
 }
+
+func TestNewLogThatAppearsWithOldLinesCountsUnlessTheyHaveBeenRead(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		s := newScene(t, "*.log")
+		history := s.line()
+		time.Sleep(time.Second)
+		s.step()
+		read := s.line()
+		s.append(read)
+		s.step()
+		s.rename()
+		s.reopen()
+		time.Sleep(time.Second)
+		buffered := s.line()
+		rig.Check(t, os.Remove(s.generation(1)))
+		for range 3 {
+			time.Sleep(time.Minute)
+			s.step()
+		}
+		s.crash()
+		s.add("unpacked.log", read)
+		s.add("history.log", history)
+		s.want(1, false)
+		s.add("new.log", buffered)
+		s.want(2, false)
+	})
+}
+
+func TestCopyThatOutlastsItsOriginalIsNotParsedAgain(t *testing.T) {
+	inBubble(t, func(t *testing.T) {
+		s := newScene(t)
+		s.step()
+		s.write(5)
+		s.step()
+		s.copyOut()
+		rig.Check(t, os.Remove(s.path))
+		s.reopen()
+		s.step()
+		time.Sleep(time.Minute)
+		s.step()
+		s.step()
+		if s.f.scan(time.Now()); len(s.f.files) != 2 || s.f.files[1].Offset != s.f.files[1].Size {
+			t.Errorf("the cursors are %+v", s.f.cursors())
+		}
+		s.want(5, false)
+	})
+}
