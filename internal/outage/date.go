@@ -100,7 +100,7 @@ func likeliestRise(cells []cell, base float64, present, latest hop.Window) rise 
 // redate moves an outage's start to that of its likeliest rise, and with it the starts of the members whose own calls allow.
 func (j *judging) redate(o *open) {
 	now := j.w.At
-	if j.w.Finality == Open || now%redateEvery != 0 || now-o.Since >= maxCells || o.Last != now || o.Recovering || o.Kind == Unrelayed || o.Split || o.Shown == 0 ||
+	if j.w.Finality == Open || j.w.Unfinalized || now%redateEvery != 0 || now-o.Since >= maxCells || o.Last != now || o.Recovering || o.Kind == Unrelayed || o.Split || o.Shown == 0 ||
 		sum(o.Cells).share() >= maxLevel {
 		return
 	}

@@ -3,6 +3,7 @@ package outage_test
 import (
 	"testing"
 
+	"github.com/leasemap/leasemap/internal/base/hop"
 	"github.com/leasemap/leasemap/internal/outage"
 )
 
@@ -14,6 +15,20 @@ func TestADecayInStepsBeginsWithItsFirst(t *testing.T) {
 		}
 		if all := s.state.Ongoing(); len(all) != 1 || len(s.ended) > 0 || all[0].Since != 61 {
 			t.Errorf("%d steps from window 61 are %+v, after %+v", steps, all, s.ended)
+		}
+	}
+}
+
+func TestAnOutageKeepsItsStartUntilAnUpgradeIsFinalized(t *testing.T) {
+	for _, unfinalized := range []bool{false, true} {
+		s, starts := new(scene).flows(60, row("web", 20, 0)), map[hop.Window]bool{}
+		for n := range int64(100) {
+			for _, o := range s.repeat(1, outage.Window{Unfinalized: unfinalized, Flows: signal(row("web", 20, n/12))}).state.Ongoing() {
+				starts[o.Since] = true
+			}
+		}
+		if len(starts) == 0 || (len(starts) == 1) != unfinalized {
+			t.Errorf("with Unfinalized %v, it has had the starts %v", unfinalized, starts)
 		}
 	}
 }

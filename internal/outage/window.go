@@ -175,6 +175,8 @@ type Window struct {
 	Finality Finality
 	// Portless means that it may have flows of release 0.5.1 or earlier, which kept no ports.
 	Portless bool
+	// Unfinalized means that release 0.6.0 may judge it too, as in an upgrade or a rollback. That dates no outage again, and an id has the start.
+	Unfinalized bool
 	// Partial means that it has yet to end.
 	Partial bool
 	// A flow is bad if it failed. Refusals has the flows into the middleboxes that lead to the service.

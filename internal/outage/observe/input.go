@@ -80,8 +80,8 @@ type Input struct {
 	watch  outage.Watch
 	// partial means that its first window has yet to end, and lost that its calls can't be told from some that have been judged.
 	partial, lost bool
-	// oldFlows means that it may have flows of release 0.5.1 or earlier.
-	oldFlows bool
+	// oldFlows means that it may have flows of release 0.5.1 or earlier, and unfinalized that release 0.6.0 may judge it too.
+	oldFlows, unfinalized bool
 	// Parties and vias are sorted, and so are the count rows, by service first.
 	parties []party
 	vias    []string

@@ -92,7 +92,7 @@ func splitWay(way string, n int) (via, onward string) {
 func (l *layout) begin(s *share) *outage.Window {
 	w, in := &l.window, s.in
 	*w = outage.Window{
-		At: in.At, More: in.End - in.At - 1, Finality: in.judged, Partial: in.partial, Portless: in.oldFlows, Watch: in.watch, OpenPorts: w.OpenPorts[:0],
+		At: in.At, More: in.End - in.At - 1, Finality: in.judged, Partial: in.partial, Portless: in.oldFlows, Unfinalized: in.unfinalized, Watch: in.watch, OpenPorts: w.OpenPorts[:0],
 		Flows: reused(w.Flows), Refusals: reused(w.Refusals), Errors: reused(w.Errors),
 		Unready: s.party.Unready, NoAddress: s.party.NoAddress, Sends: s.party.Sends, Reaches: s.party.Reaches, Churning: s.party.Service == unattributed,
 	}
