@@ -11,7 +11,7 @@ import (
 )
 
 // What a line of an access log becomes depends on the release and the flags, so its digest may find no import. Its time does not.
-// A log is the one that some finished imports were read from if it has their first and last instants, no more lines between, and their path or two of their requests.
+// A log is the one that some finished imports were read from if it has their first and last instants, no more lines between, and two of their requests in a row.
 
 // addRereadClaims adds the imports of a log that are in rest, though their lines now read otherwise.
 func (p *planner) addRereadClaims(ctx context.Context, rest *piece, claims []claim) (_ []claim, err error) {
@@ -52,7 +52,10 @@ func (p *planner) endOfReread(ctx context.Context, rest *piece, imports []*api.I
 		return 0, err
 	}
 	times, flows := timesOf(imports[0]), 0
-	for _, i := range imports {
+	for n, i := range imports {
+		if n > 0 && i.Origin.Start != imports[n-1].Origin.End { // Several logs have had that path.
+			return 0, nil
+		}
 		times, flows = span{min(times.first, i.First.UnixNano()), max(times.last, i.Last.UnixNano())}, flows+i.Flows
 	}
 	var hasFirst, passed bool
@@ -77,11 +80,9 @@ func (p *planner) endOfReread(ctx context.Context, rest *piece, imports []*api.I
 	return end, err
 }
 
-// isLogOf reports whether a piece has the path of some imports, or two requests in a row that one of them names.
+// isLogOf reports whether a piece has two requests in a row that one of some imports names. Those have their middlebox.
+// A path and times prove nothing: another replica's log of whole seconds may be saved in the same place.
 func (p *planner) isLogOf(ctx context.Context, c *piece, imports []*api.Import) (same bool, err error) {
-	if readFrom(imports[0], c.file) {
-		return true, nil
-	}
 	pairs := map[uint64]bool{}
 	for _, i := range imports {
 		for _, sum := range pairsOf(&i.Origin) {

@@ -26,21 +26,24 @@ func requestsAt(ms []int, status func(n int) int) string {
 	return `{"source":"p","run":"r","seq":1,"requests":[` + strings.Join(all, ",") + "]}\n"
 }
 
-// One release imports a log a few times as it grows, and the next reads some lines otherwise, or all.
+// One release imports a log a few times as it grows, and the next reads some lines otherwise. It reads those with which a run begins alike.
 func TestAGrowingAccessLogCountsEachLineOnceThoughItsReadingChanges(t *testing.T) {
 	for seed := range uint64(3 * *seeds) {
 		r, path := rand.New(rand.NewPCG(seed, 0)), filepath.Join(t.TempDir(), "log")
 		j, every, upgrade := job{t: t, cluster: startCluster(t)}, []int{1, 7, 40}[seed%3], 1+r.IntN(4)
 		var ms []int
-		saved := 0
+		saved, alike := 0, map[int]bool{}
 		for run := range 7 {
+			alike[len(ms)], alike[len(ms)+1] = true, true
 			for range 2 + r.IntN(20) {
 				ms = append(ms, 100*len(ms)+r.IntN(100))
 			}
-			if run == 6 && every > 1 {
+			if run == 6 {
 				path += ".1"
 			}
-			j.save(path, requestsAt(ms, func(n int) int { return map[bool]int{false: 200, true: 502}[run >= upgrade && n%every == every-1] }))
+			j.save(path, requestsAt(ms, func(n int) int {
+				return map[bool]int{false: 200, true: 502}[run >= upgrade && n%every == every-1 && !alike[n]]
+			}))
 			got, err := importPaths(t, j.cluster, Options{Patience: time.Minute, More: run < 6, Distinct: seed%2 == 0}, path)
 			if saved += got.Flows[client.Saved]; err != nil || saved != len(ms) {
 				t.Fatalf("seed %d, run %d: %d of %d lines are saved: %v", seed, run, saved, len(ms), err)
@@ -49,27 +52,31 @@ func TestAGrowingAccessLogCountsEachLineOnceThoughItsReadingChanges(t *testing.T
 	}
 }
 
-func TestAnotherAccessLogIsNotKnownByItsTimesAlone(t *testing.T) {
-	cluster, ms := startCluster(t), []int{1, 2, 3, 4}
-	mustImportWith(t, cluster, Options{More: true}, requestsAt(ms[:3], func(int) int { return 200 }))
-	if _, err := importTexts(t, cluster, requestsAt(ms, func(int) int { return 404 })); !errors.Is(err, errMayRepeat) {
-		t.Errorf("got %v", err)
+func TestAnotherAccessLogIsNotKnownByItsTimesAndPath(t *testing.T) {
+	for _, distinct := range []bool{false, true} {
+		j, path := job{t: t, cluster: startCluster(t)}, filepath.Join(t.TempDir(), "log")
+		for n, replica := range []string{"10.0.0.2", "10.0.0.3"} {
+			j.save(path, strings.ReplaceAll(requestsAt([]int{0, 1000, 2000}, func(int) int { return 200 }), "10.0.0.2", replica))
+			if _, err := importPaths(t, j.cluster, Options{Patience: time.Minute, More: true, Distinct: distinct}, path); errors.Is(err, errMayRepeat) != (n == 1) {
+				t.Errorf("for the log of %s, got %v", replica, err)
+			}
+		}
 	}
 }
 
 func TestLinesThatARereadLogMayHaveGainedAtItsLastInstantAreMarked(t *testing.T) {
-	for _, grown := range [][]int{{1, 2, 2, 3}, {1, 2, 2, 2, 3}} {
+	for _, grown := range [][]int{{0, 1, 2, 2, 3}, {0, 1, 2, 2, 2, 3}} {
 		cluster, path, marked := startCluster(t), filepath.Join(t.TempDir(), "log"), false
 		cluster.OnImport = func(r api.ImportRequest) {
 			marked = marked || slices.ContainsFunc(r.Gaps, func(g api.ImportGap) bool { return g.Lost > 0 })
 		}
-		for status, ms := range [][]int{grown[:3], grown} {
-			err := os.WriteFile(path, []byte(requestsAt(ms, func(int) int { return 200 + status })), 0o600)
+		for status, ms := range [][]int{grown[:4], grown} {
+			err := os.WriteFile(path, []byte(requestsAt(ms, func(n int) int { return 200 + status*(n/2) })), 0o600)
 			if _, importErr := importPaths(t, cluster, Options{Patience: time.Minute, More: true}, path); errors.Join(err, importErr) != nil {
 				t.Fatal(err, importErr)
 			}
 		}
-		if marked != (len(grown) == 5) {
+		if marked != (len(grown) == 6) {
 			t.Errorf("with lines at %v, it is marked: %v", grown, marked)
 		}
 	}
@@ -98,7 +105,7 @@ func TestAnUnfinishedImportOfAnAccessLogIsFinishedThoughItsReadingChanges(t *tes
 	load := func(lines int, odd string) (Result, error) {
 		var text strings.Builder
 		for n := range lines {
-			fmt.Fprintf(&text, "leasemap=\"%d.001 0.001 10.0.0.1 10.0.0.2 80 200 files %s | - - - -\"\n", start+n, []string{odd, "10.0.0.4:80 | 200"}[min(n%5, 1)])
+			fmt.Fprintf(&text, "leasemap=\"%d.001 0.001 10.0.0.1 10.0.0.2 80 200 files %s | - - - -\"\n", start+n, []string{odd, "10.0.0.4:80 | 200"}[min((n+3)%5, 1)])
 		}
 		j.save(path, text.String())
 		set, err := records.Load(t.Context(), []string{path}, nil, records.Options{Logs: []string{path}, LogFormat: "nginx"})
