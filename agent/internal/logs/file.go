@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"hash/crc32"
 	"io"
 	"os"
 	"syscall"
@@ -63,6 +62,9 @@ type file struct {
 	unread bool
 	// deleted says that it had no name at the last refresh, wasLive that it was live at the scan before, and resumed that its cursor was another's.
 	deleted, wasLive, resumed bool
+	summing                   summing
+	// seen is its time at the last refresh.
+	seen int64
 	// original had all the text of a waiting file, when that had the size copied.
 	original *file
 	copied   int64
@@ -86,9 +88,8 @@ func openFile(path string) (*file, error) {
 	if err == nil {
 		id := identify(info)
 		f.device, f.Inode = id.device, id.inode
-		if _, err = f.refresh(); f.Size == info.Size() {
-			f.Modified = info.ModTime().UnixNano()
-		}
+		_, err = f.refresh()
+		f.Modified = f.seen
 	}
 	if err != nil {
 		f.close()
@@ -139,43 +140,11 @@ func (f *file) refresh() (intact bool, err error) {
 	if n > len(f.Head) {
 		f.Head = bytes.Clone(head[:n])
 	}
-	if info.Size() == f.Size && f.live && f.Modified != 0 {
-		f.checkUnchanged(info.ModTime().UnixNano())
-	}
-	if info.Size() > f.Size {
-		f.Modified, f.Sum = 0, 0
+	if f.seen = info.ModTime().UnixNano(); info.Size() > f.Size {
+		f.Modified, f.Sum, f.summing = 0, 0, summing{}
 		f.Size, f.Tail, f.grew, f.Finished, f.unread = info.Size(), tail, time.Now(), false, true
 	}
 	return true, nil
-}
-
-// checkUnchanged sets Overwritten if a file that has not grown has a new time, unless it is seen to have its old text.
-func (f *file) checkUnchanged(modified int64) {
-	switch {
-	case modified == f.Modified:
-		if f.Sum == 0 && f.Overwritten == 0 {
-			f.Sum = f.sumAt(modified)
-		}
-	case f.Sum != 0 && f.Sum == f.sumAt(modified):
-		f.Modified = modified
-	default:
-		f.Overwritten, f.Sum = f.Size, 0
-	}
-}
-
-// sumAt returns the text's CRC, or 0 if it is too long to read or no longer has that time.
-func (f *file) sumAt(modified int64) uint32 {
-	if f.Size > recallBytes {
-		return 0
-	}
-	sum := crc32.NewIEEE()
-	if _, err := io.Copy(sum, io.NewSectionReader(f.handle, 0, f.Size)); err != nil {
-		return 0
-	}
-	if info, err := f.handle.Stat(); err != nil || info.ModTime().UnixNano() != modified {
-		return 0
-	}
-	return sum.Sum32()
 }
 
 // lineBefore returns up to headBytes of the last whole line before an offset, with what follows it. It returns none if they can't be read.

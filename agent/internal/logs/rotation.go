@@ -95,6 +95,7 @@ func (p *pool) update(logs []string, s scan) error {
 		}
 	}
 	p.checkCopies(found, s)
+	p.checkTouched()
 	if err = errors.Join(err, failure); err != nil {
 		for _, f := range p.files {
 			f.sought = 0 // Its text may be in the file that can't be read.
@@ -356,5 +357,5 @@ func (f *file) isSought() bool { return f.handle == nil && f.log != "" && f.soug
 
 // needsScan reports whether the next scan may find lines, or a loss, that progress must not pass.
 func (p *pool) needsScan() bool {
-	return slices.ContainsFunc(p.files, func(f *file) bool { return f.isSought() && f.sought > 0 })
+	return slices.ContainsFunc(p.files, func(f *file) bool { return f.isSought() && f.sought > 0 || f.isBeingChecked() })
 }
