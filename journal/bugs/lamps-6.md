@@ -1,6 +1,6 @@
 # lamps-6: a quiet cause did not explain a victim that began with it
 
-**Found by** a tester, as lamps-6.
+**Found by** a test, from a tester's lead that the tester did not report as a find.
 
 **Cause.** The fix of [bugles-4](bugles-4.md) dated its rise from when its few calls proved the share.
 
