@@ -1,6 +1,8 @@
 package query
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/leasemap/leasemap/internal/base/hop"
@@ -56,12 +58,34 @@ func (r *reading) mayShow(o *outage.Ranked) bool {
 	}) || slices.ContainsFunc(r.merged.crossings, func(c crossing) bool { return c.relay.Caller() == id || c.relay.Callee() == id })
 }
 
+// listedID returns the id of a record's incident in the list of outages, or "" if that has not been read.
+func (r *reading) listedID(o *outage.Ranked) string {
+	if r.merged == nil || len(o.Victims) == 0 {
+		return ""
+	}
+	return r.merged.incidentIDs[keyOfRecord(o, &o.Victims[0])]
+}
+
 // idOfIncident returns the id of an incident of which a reading may have only some records.
 func (r *reading) idOfIncident(in *incident) string {
-	if o := in.records[0]; r.merged != nil && len(o.Victims) > 0 {
-		if id, has := r.merged.incidentIDs[keyOfRecord(o, &o.Victims[0])]; has {
-			return id
-		}
+	if id := r.listedID(in.records[0]); id != "" {
+		return id
 	}
 	return in.id()
+}
+
+// incidentsByID joins only the records that the list of outages joins. One that the reading lacks may keep two apart.
+func (r *reading) incidentsByID() (all []*incident) {
+	byID := map[string][]outage.Ranked{}
+	for i := range r.outages {
+		id := r.listedID(&r.outages[i])
+		byID[id] = append(byID[id], r.outages[i])
+	}
+	for _, id := range slices.Sorted(maps.Keys(byID)) {
+		all = append(all, incidentsOf(byID[id])...)
+	}
+	slices.SortStableFunc(all, func(a, b *incident) int {
+		return cmp.Or(cmp.Compare(a.service(), b.service()), cmp.Compare(a.since, b.since))
+	})
+	return all
 }

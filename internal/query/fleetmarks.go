@@ -130,6 +130,9 @@ func lostBefore(regions *control.Regions, from hop.Time) (lost map[string]hop.Ti
 
 // lackingLost returns an error if a region that was asked has lost some of the range with an earlier cluster. Only the others know that.
 func (r *reading) lackingLost() error {
+	if r.budget.isScrape() { // What goes on now is known all the same.
+		return nil
+	}
 	own := lostBefore(&r.view.Regions, r.question.From.Start())
 	for _, asked := range r.merged.replies {
 		before := own[asked.Name]

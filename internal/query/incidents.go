@@ -114,6 +114,9 @@ func incidentsOf(records []outage.Ranked) (all []*incident) {
 //
 // Invariant: in one region, an incident is the same whatever part of it a range has.
 func (r *reading) wholeIncidents() []*incident {
+	if r.merged != nil && len(r.merged.incidentIDs) > 0 {
+		return r.incidentsByID()
+	}
 	q, records, taken := &r.question, slices.Clip(r.outages), map[*outage.Record]bool{}
 	inRange := func(since, until hop.Window) bool { return overlaps(since, until, q.From, q.To) }
 	for joined := 0; r.judgedBy != nil && joined < len(records); {

@@ -70,3 +70,26 @@ func TestAFailingRowHasTheIDOfItsWholeOutageWhateverTheQuestionLeavesOut(t *test
 		}
 	}
 }
+
+// West's first record is joined to east's, which keeps its second out of that incident. The range has only east's and the second.
+func TestARowHasItsOutagesIDThoughItsRangeLacksARecordThatKeepsTwoApart(t *testing.T) {
+	in := func(region string, since, until int, caller string) outage.Record {
+		o := recorded("checkout", outage.FailedFlows, since, until, caller)
+		if o.Region, o.Victims[0].Region, o.Found = region, region, o.Since; until != 0 {
+			o.Closed = o.Until + 3
+		}
+		return o
+	}
+	f := newTwoRegions()
+	f.east.Records, f.west.Records = []outage.Record{in("east", 600, 0, "cart")}, []outage.Record{in("west", 600, 400, "cart"), in("west", 450, 0, "web")}
+	steady(f.east, "cart", 600, 0, 10, 10)
+	steady(f.west, "web", 450, 0, 10, 10)
+	ids := map[string]string{}
+	for _, o := range outagesOf(t, New(Config{Node: f.east, Host: f.east, Fleet: f}), lasting(time.Hour)).Outages {
+		ids[o.Victims[0].Caller] = o.ID
+	}
+	rows := f.edges(t, Filter{Callee: "checkout", Range: Range{Since: time.Minute}}).Failing
+	if len(ids) != 2 || len(rows) != 2 || rows[0].Outage != ids[rows[0].Caller] || rows[1].Outage != ids[rows[1].Caller] {
+		t.Errorf("the outages are %v, and the rows %+v", ids, rows)
+	}
+}

@@ -135,3 +135,10 @@ func TestASelectionGivesEachIncidentAllItsRecords(t *testing.T) {
 		t.Errorf("no chain of records was longer than %d windows", longest)
 	}
 }
+
+func TestTheScrapeIsWholeSoonAfterARegionIsRebuilt(t *testing.T) {
+	f := newTwoRegions()
+	f.east.Control.Regions.Peers[0].LostBefore = ago(60)
+	cfg := Config{Node: f.east, Host: f.east, Fleet: f, Now: stopped}
+	want(t, []bool{scrape(t, cfg).Partial, outagesOf(t, New(cfg), lasting(time.Hour)).Partial}, "[false true]")
+}
