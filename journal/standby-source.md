@@ -17,6 +17,23 @@ Only the last was built.
 
 The 90 s lie between the minute for which the map refuses another directory and the 3 minutes after which it passes a source over.
 
+## The standby watches
+
+At first the standby did nothing until its turn, and then listed as a source with a lost directory does. But an orphan's name, a Service's last backends and the time at which an outside
+endpoint came are in no list. So a takeover changed owners ([deeds-14](bugs/deeds-14.md)), forgot a dead service ([deeds-10](bugs/deeds-10.md)) and withdrew its page ([bugles-16](bugs/bugles-16.md)).
+
+| Option | Why not, or why |
+|---|---|
+| Read the last claims back from the map | A lease source may not read, and the map lacks what has happened since the first copy died |
+| Have the map keep what a listing leaves out | It can't tell what was forgotten from what has ended |
+| **The standby keeps a state of its own, and sends nothing** | It has all that the first copy would, and the 90 s are no gap. It doubles the source's memory and its watches |
+
+That state keeps 5 minutes of the past. At a takeover its claims get new IDs from the map's progress on. If that is older, as after a restore, it starts afresh.
+
+A first try began the state at the standby's own start. A first copy that died 20 s later had a progress from before then, and the whole state was thrown away. It now begins as a lost one would, 5 minutes back.
+
 ## What is left
+
+A standby knows nothing from before its own first start.
 
 The static source has no account at the API server. The Hubble follower can't take turns: with an earlier directory it would replay events that the other copy has counted.

@@ -6,6 +6,6 @@
 
 **Cause.** The standby has no record of the last backend, and then as in [bugles-12](bugles-12.md).
 
-**Fix.** That one's. `shop.svc` now pages. The standby still does not know the backend, which is deeds-10.
+**Fix.** [The standby watches](../standby-source.md#the-standby-watches), so shop keeps its page. If it started too late for that, `shop.svc` pages.
 
 **Test.** `TestCallsThatAVirtualIPRejectsMakeAnOutageThoughItsPortWasNeverSeenToAnswer` in `internal/outage/observe`.

@@ -26,7 +26,7 @@ func (f *pairFlags) register(cmd *cobra.Command) {
 	cmd.Flags().BoolVar(&f.standby, "standby", false, "be that second copy")
 }
 
-// run runs work at once, or with --turn in this copy's turn.
+// run runs work at once, or with --turn once it is known whose turn it is.
 func (f *pairFlags) run(ctx context.Context, account *rest.Config, work func(context.Context, ledger.Turn) error) error {
 	if f.turn == "" && f.standby {
 		return errors.New("--standby needs --turn")

@@ -25,7 +25,14 @@ func (s *source) handOver(ctx context.Context, snapshot *Snapshot) error {
 	if b.summary = b.withoutPast(); b.Source != s.Source {
 		b.Forgotten = Span{1, 1} // This map has had the past under the old name, but a later one may lack it.
 	}
-	b.identity, b.Floor, s.sender = s.identity(), max(b.Floor, b.Stated), nil
+	b.identity, s.sender = s.identity(), nil
+	b.claimAnewFrom(b.Stated)
+	return s.connect(ctx)
+}
+
+// claimAnewFrom raises the state's Floor, and gives what its claims say of the time since new IDs.
+func (b *state) claimAnewFrom(floor hop.Time) {
+	b.Floor = max(b.Floor, floor)
 	rest := Span{b.Floor, hop.Forever}
 	for address, ts := range b.addresses {
 		for _, t := range ts {
@@ -44,7 +51,6 @@ func (s *source) handOver(ctx context.Context, snapshot *Snapshot) error {
 		}
 		b.setRouteClaims(l, claims)
 	}
-	return s.connect(ctx)
 }
 
 // endIdentity leaves nothing standing under the state's identity.

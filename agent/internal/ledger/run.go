@@ -50,6 +50,8 @@ type Config struct {
 //
 // Invariant: a copy that can't do its work keeps neither the turn nor, by its requests, the source's name.
 type Turn interface {
+	// IsAwaited reports whether this copy has yet to get the turn.
+	IsAwaited() bool
 	HasLapsed() bool
 	SetFit(bool)
 }
@@ -80,7 +82,7 @@ func Run(ctx context.Context, cfg Config, look func() (Snapshot, error)) error {
 	}
 	for {
 		if err := s.step(ctx); ctx.Err() == nil {
-			if s.report(err); err != nil {
+			if s.report(err); err != nil && !errors.Is(err, errStandingBy) {
 				s.keepWatch()
 			}
 		}
@@ -151,6 +153,9 @@ func (s *source) changed() bool { return !reflect.DeepEqual(s.state.identity, s.
 func (s *source) step(ctx context.Context) error {
 	if s.Turn != nil {
 		defer func() { s.Turn.SetFit(!s.store.failing) }()
+		if s.Turn.IsAwaited() {
+			return s.standBy()
+		}
 		if s.Turn.HasLapsed() && s.state.Complete <= s.delivered && s.state.Known != 0 {
 			return errTurnLapsed
 		}
@@ -206,10 +211,13 @@ func (s *source) connect(ctx context.Context) error {
 		return err
 	}
 	progress, settled := hop.At(standing.Progress), hop.At(standing.SettledBefore)
-	if progress > max(s.state.Stated, s.state.Floor) || progress != 0 && s.state.Known == 0 {
-		s.startAfresh(progress)
+	if b := s.state; progress > max(b.Stated, b.Floor) || progress != 0 && (b.Known == 0 || b.StoodBy != 0) {
+		if b.StoodBy == 0 || !s.takeOver(progress) {
+			s.startAfresh(progress)
+		}
 		s.sender.Relist = true
 	}
+	s.state.StoodBy = 0
 	if progress == 0 && s.state.Forgotten == (Span{}) { // The state does not say how much of what it has dropped a map has taken, but this one lacks it all.
 		s.state.Forgotten = s.state.Dropped
 	}
@@ -265,13 +273,16 @@ func (s *source) report(err error) {
 	} else if err != nil {
 		problem = err.Error()
 	}
-	if problem == s.problem && !s.loggedAt.IsZero() && (err == nil || time.Since(s.loggedAt) < repeatLogsAfter) {
+	isWell := err == nil || errors.Is(err, errStandingBy)
+	if problem == s.problem && !s.loggedAt.IsZero() && (isWell || time.Since(s.loggedAt) < repeatLogsAfter) {
 		return
 	}
 	s.problem, s.loggedAt = problem, time.Now()
 	switch {
 	case err == nil:
 		s.Log.Info("sending leases", "source", s.Source, "addresses", len(s.state.addresses))
+	case isWell:
+		s.Log.Info("watching while the other copy has the turn", "addresses", len(s.state.addresses))
 	case api.CodeOf(err) == api.CodeConflict:
 		s.Log.Error("another agent sends under this source's name, so these leases are refused and no window settles; "+
 			"give each fleet its own --cluster or --source, or stop the other agent (after a lost --dir, this clears within a minute)", "source", s.Source, "reason", err)

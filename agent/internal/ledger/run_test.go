@@ -276,8 +276,9 @@ func TestPartsShrinkUntilTheyGetThrough(t *testing.T) {
 	b.see(101, holders...)
 }
 
-type turn struct{ lapsed, fit bool }
+type turn struct{ awaited, lapsed, fit bool }
 
+func (t *turn) IsAwaited() bool { return t.awaited }
 func (t *turn) HasLapsed() bool { return t.lapsed }
 func (t *turn) SetFit(fit bool) { t.fit = fit }
 

@@ -54,6 +54,8 @@ type summary struct {
 	Unreported []unreported `json:"unreported,omitempty"`
 	// Unannounced has the probes that a snapshot has had, until the map has been told.
 	Unannounced []api.ExpectedProbe `json:"unannounced,omitempty"`
+	// StoodBy is set while the state only watches for another copy, to the time from which it has dropped nothing.
+	StoodBy hop.Time `json:"stood_by,omitempty"`
 	// Refused is when a map first refused a new state its name, until its first round. That answers for the time since, under any name.
 	Refused hop.Time `json:"refused,omitempty"`
 	// Reserved is that of the last snapshot.

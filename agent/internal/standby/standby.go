@@ -1,4 +1,4 @@
-// Package standby lets one of two copies of a lease source run at a time, so that it outlives a machine or a zone.
+// Package standby lets one of two copies of a lease source send at a time, so that it outlives a machine or a zone.
 package standby
 
 import (
@@ -46,7 +46,12 @@ type Pair struct {
 	// missed counts the looks since this copy last renewed its turn.
 	missed atomic.Int32
 	unfit  atomic.Bool
+	// held says that this copy has had the turn.
+	held atomic.Bool
 }
+
+// IsAwaited reports whether this copy has yet to get the turn.
+func (p *Pair) IsAwaited() bool { return !p.held.Load() }
 
 // HasLapsed reports whether the other copy may be about to take the turn, or have taken it unseen.
 func (p *Pair) HasLapsed() bool { return p.missed.Load() >= lapse }
@@ -54,10 +59,10 @@ func (p *Pair) HasLapsed() bool { return p.missed.Load() >= lapse }
 // SetFit says whether this copy can do its work. While it can't, it renews no turn, so that the other takes over.
 func (p *Pair) SetFit(fit bool) { p.unfit.Store(!fit) }
 
-// Run waits for this copy's turn, and then runs work until that returns or the turn is lost.
+// Run waits until it knows whose turn it is, and then runs work until that returns or this copy loses the turn.
 func (p *Pair) Run(ctx context.Context, work func(context.Context) error) error {
 	p.Log.Info("waiting for this copy's turn", "lease", p.Name)
-	for p.look(ctx) != mine {
+	for p.look(ctx) == unknown {
 		if !wait.For(ctx, interval) {
 			return nil
 		}
@@ -66,7 +71,7 @@ func (p *Pair) Run(ctx context.Context, work func(context.Context) error) error 
 	defer stop(nil)
 	go func() {
 		for wait.For(ctx, interval) {
-			if p.look(ctx) == theirs {
+			if p.look(ctx) == theirs && !p.IsAwaited() {
 				stop(ErrReplaced)
 			}
 		}
@@ -125,6 +130,7 @@ func (p *Pair) look(ctx context.Context) turn {
 		return p.fail(err)
 	}
 	p.missed.Store(0)
+	p.held.Store(true)
 	return mine
 }
 

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
 """Nothing changes in the fleet, and the standby takes over. The argument is what to look at: line, orphan or scope.
-With CONTROL=1 the first copy comes back instead, after a gap."""
+With a second argument, late, the standby starts only as the first copy dies. With CONTROL=1 the first copy comes back instead, after a gap."""
 
 from rig import *
 
 CASE, SLICES, SETS = sys.argv[1], "/apis/discovery.k8s.io/v1/namespaces/default/endpointslices", "/apis/apps/v1/namespaces/default/statefulsets"
+LATE = sys.argv[2:] == ["late"]
 k, spec = begin(), {"containers": [{"name": "c", "image": "i"}]}
 k.node("n1", "10.0.0.1", "10.244.0.0/24")
 k.run("web", "web", "10.244.0.2")
@@ -28,7 +29,7 @@ await_owner("10.0.5.2", "retired-vm")
 time.sleep(12)
 flags = ["--scope", "10.0.0.0/16,10.244.0.0/16,10.96.0.0/16"]
 first = copy(k, False, *flags, delay="10s")
-CONTROL or copy(k, True, *flags, delay="10s")
+CONTROL or LATE or copy(k, True, *flags, delay="10s")
 await_owner("10.244.0.5", "default/db")
 k("PATCH", SLICES + "/orders", {"endpoints": [{"addresses": ["10.0.5.2"]}]})  # The database moves to the address of a machine that has gone.
 k("PATCH", "pods/db-0", {"metadata": {"ownerReferences": None}})  # This and the next are --cascade=orphan.
@@ -42,6 +43,7 @@ if CONTROL:
     copy(k, False, *flags, delay="10s")
     time.sleep(20)
 else:
+    LATE and copy(k, True, *flags, delay="10s")
     until("the takeover", lambda: "sending leases" in log("agent-k8s-standby"), 150)
 time.sleep(10)
 t0 = next_window()
