@@ -257,6 +257,21 @@ def relisted_acquire() -> str:
     return "a lease has an address that a lost tenant had taken" if owner(c, 200) == "spare" else ""
 
 
+def route_again() -> str:
+    """backup-6: a deploy step that ends each time sends its route again after a restore. In the control it repeats cluster_id."""
+    old, held = Cluster().up(), [acquire(IP, "cart"), acquire("10.0.0.2", "edge", role="gateway")]
+    route = {"source": "deploy", "last": True, "events": [{"kind": "route", "time": at(0), "service": "edge", "port": 443, "backend": "checkout"}]}
+    say(old, held, 0), old.post("/v1/leases", route), say(old, [], 100)
+    c = restore(old, backup(old))
+    told = say(c, [])
+    say(c, held, 100, listed=told["restored_at"], cluster_id=told["cluster_id"])
+    c.post("/v1/leases", dict(route, cluster_id=told["cluster_id"]) if CONTROL else route)
+    c.post("/v1/flows", {"source": "probe", "run": "r", "seq": 1, "flows": [flow(300, IP, "10.0.0.2", 443)]})
+    say(c, [], 400, cluster_id=told["cluster_id"])
+    edges = wait("a settled edge", lambda: [e for e in view(c, "edges", 300, 310)["edges"] if e["confirmed"]])
+    return "" if edges[0]["callee"] == "checkout" else "a route that was acknowledged again leads nowhere"
+
+
 def closed() -> str:
     """heirs-5: the program closes its source as it restarts. In the control it is killed."""
     c, p = office(), Program()
