@@ -147,7 +147,7 @@ func (p path) victims(o *open, n int, until hop.Window) []Victim {
 		if first, evidence := calm(p.Cells, p.usual()); evidence >= slight {
 			p.Cells = p.Cells[:first]
 			until = p.Cells[first-1].At + 1
-		} else if last := p.Cells[len(p.Cells)-1]; last.Bad > 0 {
+		} else if last := p.Cells[len(p.Cells)-1]; last.Bad > 0 || last.At >= until { // The outage has no cell for a window in which only bystanders called.
 			until = last.At + 1
 		}
 	}
