@@ -129,13 +129,13 @@ def play(fmt, moment, extra=(), flags=(), rate=2):
 
 
 def settle(start):
-    """Waits until an import is final and judged."""
-    last, deadline = None, time.time() + 60
+    """Waits until an import of ten minutes is final and judged."""
+    last, deadline = None, time.time() + 150
     while time.time() < deadline:
         time.sleep(2)
         a = ask("outages", **{"from": iso(start)})
         now = (a.get("final_before"), [(o["service"], o.get("failed")) for o in a.get("outages") or []])
-        if now == last and (now[0] or "") > iso(start + 60) and not a.get("stale"):
+        if now == last and (now[0] or "") >= iso(start + 600) and not a.get("stale"):
             return
         last = now
     raise RuntimeError("the import did not become final")

@@ -21,6 +21,7 @@ def play():
     c.send_flows(f, int(time.time()))
     c.live(f, lease_delay=behind)
     time.sleep(8)
+    until(lambda: "new-job" in c.show("callers", "search")[1], "callers does not name new-job")
     shown = {" ".join(q): c.show(*q, "--since", "5m") for q in (("failing",), ("outages", "db"), ("outages", "search"))}
     c.show("callers", "db")
     if clear := [q for q, (code, text) in shown.items() if code == 0 and "WARNING" not in text and "critical" not in text]:

@@ -106,7 +106,7 @@ def late_all_clear(c):
         step()
     time.sleep(6)
     times = ("--from", iso(ZERO), "--to-time", iso(ZERO + 5 * MINUTE))
-    need("web" in c.show("callers", "checkout", *times)[1], "callers does not name web")
+    until(lambda: "web" in c.show("callers", "checkout", *times)[1], "callers does not name web")
     shown = {" ".join(q): c.show(*q, *times) for q in (("outages",), ("outages", "checkout"), ("failing",))}
     if clear := [q for q, (code, text) in shown.items() if code == 0 and "WARNING" not in text and "web" not in text]:
         return f"{clear} give an all-clear with no warning, over a range with 3,000 acknowledged failed calls"

@@ -8,10 +8,15 @@ import time
 
 from logrig import *
 
+arrived, stopped = threading.Semaphore(0), threading.Event()
+
 
 class Slow(Backend):
     def do_GET(self):
-        time.sleep(3 * (self.path == "/503"))
+        if self.path == "/503":
+            arrived.release()
+            stopped.wait()
+            time.sleep(2)
         super().do_GET()
 
 
@@ -24,9 +29,9 @@ def play(w):
     slow = [threading.Thread(target=w.call, args=(1, 0, "/503")) for _ in range(20)]
     for t in slow:
         t.start()
-        time.sleep(0.02)
-    time.sleep(0.5)
+        need(arrived.acquire(timeout=15), "a request did not reach the backend")
     proxy.send_signal(signal.SIGQUIT)  # The stop signal of nginx's image.
+    stopped.set()
     if CONTROL:
         proxy.wait(30)
     w.end(reader, signal.SIGTERM)
