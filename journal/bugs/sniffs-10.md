@@ -6,6 +6,6 @@
 
 **Cause.** Only an empty table showed it.
 
-**Fix.** Once a second the probe looks up its latest call in each IP version. If that has no entry, it sends itself a datagram over loopback, and conntrack is off if that has none either. The lookup alone was rejected, since a firewall may exempt calls.
+**Fix.** Once a second the probe looks up its latest datagram in each IP version. If that has no entry, it sends itself a datagram over loopback, and conntrack is off if that has none either. The lookup alone was rejected, since a firewall may exempt calls.
 
-**Test.** `TestEntryFromBeforeDoesNotHideThatConntrackIsOff` in `agent/internal/probe`. `TestCallsThatAFirewallExemptsDoNotShowConntrackToBeOff` has the other side.
+**Test.** `TestEntryFromBeforeDoesNotHideThatConntrackIsOff` in `agent/internal/probe`. [ferries-1](ferries-1.md) has the other side.

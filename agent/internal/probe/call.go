@@ -129,8 +129,9 @@ type findings struct {
 	// doubtBefore is when the kernel last dropped packets. An earlier call's answer may have
 	// been among them.
 	doubtBefore time.Time
-	// carried has the latest call that has got through this machine, in IPv4 and in IPv6. Conntrack has its entry if it is on.
-	carried [2]ends
+	// carried says that a call has got through this machine, so conntrack has an entry if it is on. Latest has some, in IPv4 and in IPv6.
+	carried bool
+	latest  [2]latestCalls
 	// doubt says why some calls may be missing or count twice.
 	doubt  hidden
 	stalls stalls
@@ -140,13 +141,20 @@ type findings struct {
 // can't show that, since a packet with no stamp has the time of its reading.
 func (f *findings) sawAllSince(after time.Time) bool { return !after.Before(f.doubtBefore) }
 
+type latestCalls struct{ handshake, datagram ends }
+
+// carry takes an accepted handshake, or a datagram that has passed and is no query.
 func (f *findings) carry(e ends) {
-	switch {
+	latest := &f.latest[0]
+	if e.src.Addr().Is6() {
+		latest = &f.latest[1]
+	}
+	switch f.carried = true; {
 	case !e.src.Addr().IsGlobalUnicast() || !e.dst.Addr().IsGlobalUnicast(): // Any machine has some of those in IPv6.
-	case e.src.Addr().Is4():
-		f.carried[0] = e
+	case e.protocol == protoTCP:
+		latest.handshake = e
 	default:
-		f.carried[1] = e
+		latest.datagram = e
 	}
 }
 

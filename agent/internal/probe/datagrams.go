@@ -194,7 +194,7 @@ func (ds *datagrams) translate(p *packet) {
 
 // pass takes a packet that the firewall has let through, with its real ends.
 func (ds *datagrams) pass(p *packet) {
-	if !p.query { // A query needs no entry.
+	if ds.carried = true; !p.query { // A query needs no entry.
 		ds.carry(p.ends)
 	}
 	d := ds.waiting[p.key()]

@@ -67,13 +67,18 @@ func (p *Probe) check(sink Sink) error {
 		}
 		p.account.tagged = c.tagged
 	}
-	untracked := p.checkTracking(s.entries)
+	// The kernel does not say whether conntrack is on, but then calls leave entries.
+	p.untracked, p.found.carried = s.entries == 0 && (p.untracked || p.found.carried), false
+	if !p.untracked {
+		p.checkTracking()
+	}
+	p.found.latest = [2]latestCalls{}
 	p.stations.watch(p.survey.conn, p.machine.Load())
 	p.checkTenants(p.machine.Load())
 	if p.datagrams.queued = s.queued; s.holding {
 		p.datagrams.held = time.Now()
 	}
-	p.datagrams.ipvs, p.unseen = s.ipvs, blindness(s, p.machine.Load(), p.rules.bridged, untracked)
+	p.datagrams.ipvs, p.unseen = s.ipvs, blindness(s, p.machine.Load(), p.rules.bridged, p.untracked)
 	return nil
 }
 
@@ -120,7 +125,7 @@ func blindness(s settings, m *machine, bridgeRules, untracked bool) string {
 	}
 	switch {
 	case untracked:
-		return "conntrack is off, so long TCP connections show only as they open, and some UDP has no direction; any firewall rule that uses conntrack turns it on for its IP version"
+		return "conntrack is off, so long TCP connections show only as they open, and some UDP has no direction; any firewall rule that uses conntrack turns it on"
 	case s.ipvs:
 		return "IPVS is in use, so long connections to its virtual servers may show only as they open"
 	case s.flowtables:

@@ -498,25 +498,45 @@ func TestEntryFromBeforeDoesNotHideThatConntrackIsOff(t *testing.T) {
 	dial(t, caller)
 	m.Nft("delete table inet tracking")
 	s := watch(t, m, DefaultBuffer)
-	dial(t, caller)
+	caller.Datagram("10.0.0.9:8125")
 	s.awaitBlind("conntrack is off")
 	if m.Entries() == 0 {
 		t.Error("no entry is left")
 	}
-	m.Track()
-	s.awaitBlind("")
+	s.awaitBlind("") // No later call lacks a direction.
 }
 
-func TestCallsThatAFirewallExemptsDoNotShowConntrackToBeOff(t *testing.T) {
+func TestOnlyADatagramThatLacksAnEntrySinceConntrackIsOffGivesItsNotice(t *testing.T) {
 	t.Parallel()
-	m := rig.NewMachine(t)
-	m.Track()
-	p, err := Open(configFor(m, DefaultBuffer))
-	rig.Check(t, err)
-	defer p.Close()
-	p.found.carry(ends{protoTCP, socket("10.0.0.7:40000"), socket("10.0.0.9")})
-	if p.checkTracking(1) {
-		t.Error("a call with no entry gives the notice")
+	const exemptLoopback = `table inet raw { chain output { type filter hook output priority -300; oif lo notrack; }; }`
+	for name, c := range map[string]struct {
+		protocol     uint8
+		tracks       bool
+		rules        string
+		givesANotice bool
+	}{
+		"a datagram":                {protocol: protoUDP, givesANotice: true},
+		"a handshake":               {protocol: protoTCP},
+		"an exempt datagram":        {protocol: protoUDP, tracks: true},
+		"that, and exempt loopback": {protocol: protoUDP, tracks: true, rules: exemptLoopback},
+	} {
+		m := rig.NewMachine(t)
+		p, err := Open(configFor(m, DefaultBuffer))
+		rig.Check(t, err)
+		if c.tracks {
+			m.Track()
+		}
+		if c.rules != "" {
+			m.Nft(c.rules)
+			m.Guest("10.0.0.9").Serve("10.0.0.9:8080")
+			conn := dial(t, m.Guest("10.0.0.7"))
+			p.found.carry(ends{protoTCP, socket(conn.LocalAddr().String()), socket(conn.RemoteAddr().String())})
+		}
+		p.found.carry(ends{c.protocol, socket("10.0.0.6:40000"), socket("10.0.0.8")})
+		if p.checkTracking(); p.found.doubt.reason != "" != c.givesANotice {
+			t.Errorf("%s gives the notice %q", name, p.found.doubt.reason)
+		}
+		rig.Check(t, p.Close())
 	}
 }
 

@@ -7,22 +7,31 @@ import (
 	"github.com/leasemap/leasemap/agent/internal/netns"
 )
 
-// checkTracking reports whether conntrack is off for an IP version that has calls. The kernel does not say, but calls then leave no entries.
+// A loopbackTrial is what is known of trying conntrack with a datagram over loopback, in one IP version.
+type loopbackTrial struct {
+	// exempt says that such a datagram had no entry while a handshake had one, and compared that this is up to date.
+	exempt, compared bool
+}
+
+// checkTracking gives a notice for a datagram that has no direction since conntrack is off for its IP version.
 //
-// Entries from before may stay for days, and a firewall may exempt some calls. So if the latest has none, the probe tries one of its own.
-func (p *Probe) checkTracking(entries int) (off bool) {
+// The kernel does not say so, and entries from before may stay for days. A firewall may also exempt some calls. So if the
+// latest datagram has no entry, the probe tries one of its own. A handshake needs none, and a long connection reports its own loss.
+func (p *Probe) checkTracking() {
 	for i, loopback := range [...]netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, 1}), netip.IPv6Loopback()} {
-		latest, wasOff := p.found.carried[i], p.untracked[i]
-		if p.found.carried[i] = (ends{}); latest == (ends{}) && !wasOff {
-			continue
-		}
-		if p.untracked[i] = entries == 0; entries > 0 && (wasOff || !p.isTracked(latest)) {
+		latest, trial := p.found.latest[i], &p.trials[i]
+		fails := func() bool {
 			own, err := p.sendToItself(loopback)
-			p.untracked[i] = err == nil && !p.isTracked(own)
+			return err == nil && !p.isTracked(own)
 		}
-		off = off || p.untracked[i]
+		if !trial.compared && latest.handshake != (ends{}) && p.isTracked(latest.handshake) {
+			trial.exempt, trial.compared = fails(), true
+		}
+		if !trial.exempt && latest.datagram != (ends{}) && !p.isTracked(latest.datagram) && fails() {
+			p.found.doubt.say("conntrack is off for calls such as that to %s, so some UDP has no direction; a firewall rule that uses conntrack turns it on for its IP version", latest.datagram.dst.Addr())
+			trial.compared = false
+		}
 	}
-	return off
 }
 
 func (p *Probe) isTracked(e ends) bool {
