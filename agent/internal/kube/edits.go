@@ -115,7 +115,7 @@ func (p *pod) noteEdits(earlier *pod) {
 	if adopted || p.labelled != earlier.labelled || p.Role != earlier.Role {
 		p.Edited = p.seen
 	}
-	if p.Versioned = max(p.Versioned, earlier.Versioned); p.Tags.Value().Version != earlier.Tags.Value().Version {
+	if p.Versioned = max(p.Versioned, earlier.Versioned); p.version != earlier.version {
 		p.Versioned = p.seen
 	}
 	if !maps.Equal(p.Routes, earlier.Routes) {

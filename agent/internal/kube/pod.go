@@ -31,8 +31,10 @@ type pod struct {
 	// place holds the one copy of its namespace and node that pods share.
 	place [2]unique.Handle[string]
 	// labelled is the value of the label that names services.
-	labelled   unique.Handle[string]
-	labels     []label
+	labelled unique.Handle[string]
+	labels   []label
+	// version is that of Tags, which only a snapshot may read, as it writes the zone there.
+	version    unique.Handle[string]
 	controller unique.Handle[reference]
 	ports      unique.Handle[containerPort]
 	// probe is the one that the pod runs, or nil.
@@ -97,6 +99,7 @@ func (s *Source) reducePod(o runtime.Object) *pod {
 	p.unstarted = len(object.Status.PodIPs) == 0 && p.Running == 0 && p.LastRun.Until == 0 && p.Earliest == 0
 	p.readReadiness(object)
 	p.Tags = s.LabelKeys.read(object.Labels)
+	p.version = unique.Make(p.Tags.Value().Version)
 	p.probe = s.expectedProbe(object)
 	s.readAnnotations(p, object.Annotations)
 	return p
