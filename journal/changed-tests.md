@@ -450,3 +450,42 @@ Under the race detector, the shares of `TestScansForOtherNodes…` were the same
 | 409b11b0 | `test/allclear` | `wantRadius` always wants one unlikely service, as each caller did. `views_test.go` also wanted the new counts to be 0. As strict |
 | 2475e3f5 | The tests of the agent for traces, and of spans | They went with that code. The shop of access logs keeps the crash, the 500s, the hang, the sidecar and the dead spare. **Weaker** in that no real program now has a bad canary, or a store that fails behind a service. The canary of `test/e2e` has lines for its spans, and the same checks. The bad status in `wire` is nearer its bound |
 | 346b6e4b | Alertmanager's routes, the outages dashboard and the chart's overrides | They went with those files. The chart's rules and the other dashboard's queries are still checked. As strict on what is left |
+
+## 99de7947, and `.ci/run` from f753c04f to 77dec31d
+
+| Change | Verdict |
+|---|---|
+| 99de7947 | Stricter throughout, but for the two losses that the table of chance failures above names |
+| `test/faults` has steps of its own, with four tests at once | As strict. No limit, seed or workload changed, and both orders of steps run all of it |
+| Under the race detector, the checker is not given planted lies | As strict on the product, since that part runs only the checker. `short_faults` plants them |
+| The fault tests and the largest cluster's agent run beside less | **Weaker** only in that a busy machine was an unplanned fault |
+| Fuzzing goes by a count of inputs | Stricter, since no failure is let pass |
+| The upgrade, the release and `explain_failures` | More is run. The verdict does not depend on the last |
+
+## From 77dec31d on
+
+Someone who wrote none of them read every removed or altered line. Nothing changed in `test/faults`, `test/simulation`, `test/upgrade` or `.ci/run`, and `test/finality` and `test/allclear` only gained tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestEachFaultCostsOnlyWhatItMust` | Turned round: a stop of 200 s wants a notice, and one of 17 s none | **Weaker, with [reason](bugs/tails-29.md).** Relay lists only the present nodes, so the inputs are those of a stop that lost a node. Every call must still count |
+| `TestIngressNginxCountsTheLastAttempt`, and "a fallback that serves" | Turned round: a 5xx that a second upstream covers is the first one's error | As exact. It is a [new rule](requests.md#an-error-belongs-to-whoever-made-it), which the manual states |
+| The tables of HAProxy's states and Envoy's flags | Each case says whose error it is, and those that can have no server have none | Stricter. No old error became a success |
+| The importer's tests | Their cluster is finalized, but for half the seeds of one | **Weaker for a cluster that is not.** With `Finalize` left out, all the earlier tests passed once. Three new ones fail then, so sniffs-2, -3 and the series of -5 and -9 hold only from version 9 |
+| `ingesttest.Cluster` | An import's delayed statement undoes no end | It follows `wasDelayed` in `flowlog` |
+| `TestAGrowingAccessLogCountsEachLineOnce…` | Two lines of each run read alike | **Weaker, with [reason](bugs/quills-8.md).** A log whose lines all read otherwise is refused |
+| `checkOtherViews` in `test/e2e` | Turned round: samples come only from the region that is asked | It had asserted [the bug](bugs/borders-12.md). Stricter |
+| `TestDeletedFileIsReadToItsEndAndLetGo` | The file may be kept for `timeRounding` | As strict, on a clock of its own |
+| The join's model, the real proxies' lines, `recorded`, and the parts of version 8 | Follow rules and formats | As exact, or with more cases |
+| `tails/added-log.py` | It retires the merged reader, and wants every line | Stricter |
+| The scripts of deeds-10, deeds-14 and quills-4 | They show what is left of each | Those stay listed |
+
+### Scripts in `fixed.txt` that could fail by chance
+
+Each still shows its bug at 77dec31d.
+
+| Script | Chance | Now |
+|---|---|---|
+| Those of wilds, couriers-12 and ledges-7 | Two equal answers, 2 s apart, were the import's end once its first minute was final | All ten minutes must be final |
+| klaxons-11 and -17 | One look after a sleep | They wait until `callers` has the flows |
+| latches-3 | Its 20 requests had 0.5 s to reach the backend | The stop waits for them, and they end 2 s after it |
