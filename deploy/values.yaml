@@ -76,7 +76,7 @@ nodes:
   # A region has { region: east, region-ranges: [10.0.0.0/10] }. Those, and settings such as retention,
   # only seed a new cluster. Later, use `leasemap regions set` and `leasemap settings set`.
   flags: {}
-  # The memory is for 9,000 services and 5M flows a second. docs/performance.md has the sizing.
+  # This memory has held 9,000 services and 5M flows a second for an hour, with little to spare. docs/performance.md has the sizing.
   resources:
     requests: { cpu: "1", memory: 4Gi }
   # The Service named map.

@@ -122,7 +122,29 @@ At b67d0777 it [collapsed when the gateway died](bugs/gateway-down-starves.md), 
 The first node judges, and 3.2 GiB is the limit that it gives its heap. Its status said that memory was tight, so it labelled no edge likely real or ghost. Corrections fell further behind in each redeploy.
 **`leasemap_failing_up` was 0 in nine scrapes of ten,** since new callers' failures "have yet to be judged". The likely cause is that a dead gateway's ghosts fail in every window.
 
-**The hour failed.** All three nodes came to their heaps' limit, ingest was refused for memory, and the kernel killed the second node in the 47th minute. What grows is not known. The host took up to 0.4 of a core from a node.
+**The hour failed.** All three nodes came to their heaps' limit, ingest was refused for memory, and the kernel killed the second node in the 47th minute. The hosts took up to five of a node's eight cores. [What grew](bugs/held-finality-fills-memory.md) was all that waited for finality.
+
+### The hour again
+
+The load, the seed and the scripts were the same, on five new VMs, whose hosts took under a tenth of their time. Their disks were slow at times, so a node gave up its leads 18 times in the second run.
+
+The first run had backlogs first and [the fix for the stale scrapes](bugs/ghosts-blind-the-scrape.md). It refused flows for memory from its eighth minute, and was stopped in its 13th. That found [the workers' memory](bugs/workers-hoard-memory.md), and this is the run with that fix.
+
+| Minutes | Peak memory of each node, in GiB | Worst lag of answers, the judge and corrections, in s | Scrapes that were up, of 360 |
+|---|---|---|---|
+| 0 to 10 | 2.8, 2.2, 2.8 | 1.1, 3.0, 19 | 333 |
+| 10 to 20 | 2.8, 2.7, 2.0 | 1.7, 2.9, 6.1 | 291 |
+| 20 to 30 | 3.1, 2.9, 3.0 | 2.1, 18, 75 | 271 |
+| 30 to 40 | 2.9, 2.3, 3.1 | 1.4, 3.0, 15 | 282 |
+| 40 to 50 | 3.2, 2.3, 2.6 | 6.3, 3.5, 45 | 306 |
+| 50 to 60 | 3.1, 2.3, 2.4 | 1.5, 3.2, 11 | 312 |
+
+- **It was exact:** 361 final windows and 18 billion flows, with no false edge. No node died, and finality was never over 130 s behind. The nodes took 7.7 cores in all.
+- **It paged throughout,** from 29 s after the gateway died. The monitor lost two scrapes of one node, whose idle connection had been closed. No scrape was up for 45 s at the longest, where `LeasemapFailingBlind` takes 2 minutes.
+- **The second half was nearly level:** by 3.4, 0.3 and 0.0 MiB a minute. The first is the judge's node, and an hour does not show that its rise ends.
+- **It missed the goals on delay.** Corrections took 12 s at p99, and 87 s at worst. They read their indexes from the disk, since 4 GiB leaves about 1 for the page cache. Around the 27th minute leads moved four times, the judge's node was short of memory, and a new edge took 27 s.
+
+No backlog waited for a minute, so this run does not show backlogs going first. It also lacks the later changes to that, and the one that judges a withheld window at once.
 
 ## What stands in the way
 

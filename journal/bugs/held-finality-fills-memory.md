@@ -33,3 +33,19 @@ A snapshot encodes one source at a time, and a run gives back the room of its li
 **Cost.** On such a node, new edges and outages wait for the backlog. `LeasemapIngestRefusing` fires meanwhile. A sender that the cluster has never heard of, and that is refused then and waits over 30 s to try again, may have late flows.
 
 **Test.** `oldest_test.go` and `TestTheReportedLagIsThatOfTheOldestLeaseThatABlockLacks` in `internal/ingest/flowlog`, and `TestAStreamHoldsNoWindowBehindItsBacklogWhileOnlyThoseHaveRoom` in `internal/serve/stream`.
+
+## On one machine
+
+Three nodes had 1.5 GB each, by `ulimit -d`. They shared two cores, then one from 70 s to 400 s, and then three. The machine was busy, and each figure is from one run.
+
+```sh
+leasemap bench --shape clusters --witnesses 0.05 --seed 7810 --scale 0.2 --rate 400000 --batch 20 --queries 5 --surge 4 --upset-at 30s --upset-until 330s
+```
+
+| Build | Result |
+|---|---|
+| Before | The nodes all but stopped at 5 minutes, and one exited with a dump of its goroutines in the eighth. The dump's first line was not kept |
+| The four tries above | No node died in the 11 to 15 minutes until each was stopped. None had caught up by then, and no window was checked |
+| The fix, with 1.9 GB, and both faults ending by 300 s | Finality kept pace from 330 s on, 345 s behind. It was stopped at 400 s for want of disk |
+
+**What is left.** No run has shown a whole recovery from such an overload. The third try had the code as it is now. On its one core corrections fell 3 minutes behind, so nothing could become final before memory was short, and then the slowest log took almost nothing.
