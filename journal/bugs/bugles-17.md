@@ -6,6 +6,6 @@
 
 **Cause.** The calls were counted for the address's last owner, but at the Service's port, which differed from the pods' and so had never answered.
 
-**Fix.** A released address's port is presumed open once a known caller that fails there has clearly stopped getting through. If the address had the role `front`, it is open at once.
+**Fix.** A released address's port is presumed open once a known caller that fails there has clearly stopped getting through. One that had the role `front` still does not page ([ferries-5](ferries-5.md)).
 
 **Test.** `TestCallsThatAVirtualIPRejectsMakeAnOutageThoughItsPortWasNeverSeenToAnswer` in `internal/outage/observe`.
