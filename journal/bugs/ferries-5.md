@@ -4,6 +4,6 @@
 
 **Showed.** Its caller went on dialling its address, and all calls failed for 3 minutes with no page.
 
-**Cause,** by reading. The fix of [bugles-17](bugles-17.md) asks for the role of a released address, which its rows don't have.
+**Cause,** by reading. The Service's own name has never had that caller, and a new caller's calls to a released address count for nobody ([bugles-19](bugles-19.md)).
 
 **Open.** There has been no attempt. `go run ./test/known ferries-5` shows it.
