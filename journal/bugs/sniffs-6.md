@@ -1,4 +1,4 @@
-# sniffs-6: a router that saw one direction failed every answered DNS query
+# sniffs-6: a router that saw one direction failed every answered DNS query (partly fixed)
 
 **Found by** a tester, as sniffs-6.
 
@@ -6,8 +6,12 @@
 
 **Cause.** A router took silence for failure, though answers need not pass it.
 
-**Fix.** A router that passes a query on unchanged fails it for want of an answer only if it has seen one come back from that server, or between the same two links. Otherwise the query is a witness, with `probe_blind`. It forgets no way with time, or a dead server's page would end.
+**Fix.** A query that a router passes on unchanged, and that has no answer, gives `probe_blind` unless one has come back from that server, or between the same two links.
+It is only a witness if a handshake has shown that answers pass the router by. The router forgets no way with time.
 
-**Left.** If answers between two links pass it from some servers and not from others, or cease to, queries are still failed: that looks like a dead server, and a needless page is the lesser harm.
+**Failed attempt.** Every such query was a witness. A router that restarted as its resolver died then [never paged](ferries-3.md).
 
-**Test.** `TestRouterFailsAQueryOnlyIfAnswersComeBackThatWay` in `agent/internal/probe`.
+**Left.** With no handshake, as in the tester's scene, the queries are still failed, with the notice. They look the same as those to a dead server, and a needless page is the lesser harm.
+There is no notice if answers between two links pass it from some servers and not from others, or cease to.
+
+**Test.** `TestRouterDoubtsAFailedQueryUnlessAnswersComeBackThatWay` in `agent/internal/probe`.

@@ -99,11 +99,7 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 		r.audit.ranges.state(api.Range(c.exit.Addr()))
 	}
 	held := false
-	c.uncounted = c.direction != directed || !r.counts(c, m)
-	if !c.uncounted && c.dialled == c.callee && !c.isMasqueraded() && m.isBeyond(c.link, opener) && m.isBeyond(c.calleeLink, c.callee.Addr()) && r.returns.mayHaveMissed(c) {
-		r.hidden.say("this router has seen no answer come back from %s, so its queries may have had theirs another way", c.callee.Addr())
-		c.uncounted = true
-	}
+	c.uncounted = c.direction != directed || !r.counts(c, m) || r.isAnsweredElsewhere(c, m)
 	// Only the machine that masquerades a call can say that its witness at a published port's backend is no further caller.
 	if !c.uncounted || c.direction == directed && c.isMasqueraded() {
 		held = r.holds(c, m)
@@ -127,6 +123,18 @@ func (r *reporter) appendRecords(dst []api.Flow, c *call, m *machine) []api.Flow
 		dst = r.witnesses.appendTranslated(dst, c, opener, c.dialled, 0)
 	}
 	return r.appendExit(dst, c)
+}
+
+// isAnsweredElsewhere reports whether a call is a query that this router has passed on, and whose answer it would not have seen. If that may be so, it says so.
+func (r *reporter) isAnsweredElsewhere(c *call, m *machine) bool {
+	if c.dialled != c.callee || c.isMasqueraded() || !m.isBeyond(c.link, c.opener.Addr()) || !m.isBeyond(c.calleeLink, c.callee.Addr()) {
+		return false
+	}
+	unsure, bypassed := r.returns.doubt(c)
+	if unsure {
+		r.hidden.say("this router has seen no answer come back from %s, so its queries may have had theirs another way", c.callee.Addr())
+	}
+	return bypassed
 }
 
 // senderHasProbe reports whether another probe counts the calls of c's opener.

@@ -9,20 +9,22 @@ import (
 )
 
 // A router has seen one call, and then passes on a query that gets no answer.
-func TestRouterFailsAQueryOnlyIfAnswersComeBackThatWay(t *testing.T) {
+func TestRouterDoubtsAFailedQueryUnlessAnswersComeBackThatWay(t *testing.T) {
 	const other = uplink + 100
 	m := &machine{own: prefixes("10.8.0.1/32"), foreignLinks: map[uint32]bool{uplink: true, other: true}}
 	for _, c := range []struct {
 		// earlier has a callee, and one of "query", "handshake" and "confirmed".
-		earlier string
-		out     uint32
-		fails   bool
+		earlier        string
+		out            uint32
+		fails, noticed bool
 	}{
-		{"10.9.0.2 query", uplink, true},
-		{"10.9.0.2 handshake", uplink, true},
-		{"10.9.0.3 query", uplink, false},
-		{"10.9.0.3 handshake", other, true},
-		{"10.9.0.2 confirmed", other, false},
+		{"10.9.0.2 query", uplink, true, false},
+		{"10.9.0.2 handshake", uplink, true, false},
+		{"10.9.0.3 query", uplink, true, true},
+		{"10.9.0.3 handshake", other, true, false},
+		{"10.9.0.3 confirmed", uplink, true, true},
+		{"10.9.0.2 confirmed", uplink, false, true},
+		{"10.9.0.3 confirmed", other, false, true},
 	} {
 		r := reporter{audit: settledAudit(), witnesses: witnesses{sweep: DefaultSweep}}
 		made := func(callee string) *call {
@@ -38,7 +40,7 @@ func TestRouterFailsAQueryOnlyIfAnswersComeBackThatWay(t *testing.T) {
 		query := made("10.9.0.2:53")
 		query.failed, query.unanswered = true, true
 		got, reason := r.appendRecords(nil, query, m), r.hidden.at(time.Now())
-		if len(got) != 1 || got[0].Failed != c.fails || got[0].Kind == api.KindWitness == c.fails || reason == "" != c.fails {
+		if len(got) != 1 || got[0].Failed != c.fails || got[0].Kind == api.KindWitness == c.fails || reason != "" != c.noticed {
 			t.Errorf("%+v gives %+v, and the notice %q", c, got, reason)
 		}
 	}
