@@ -479,6 +479,9 @@ Someone who wrote none of them read every removed or altered line. Nothing chang
 | The join's model, the real proxies' lines, `recorded`, and the parts of version 8 | Follow rules and formats | As exact, or with more cases |
 | `tails/added-log.py` | It retires the merged reader, and wants every line | Stricter |
 | The scripts of deeds-10, deeds-14 and quills-4 | They show what is left of each | Those stay listed |
+| `TestRouterDoubtsAFailedQuery…` | Turned round: with no handshake, a query fails, and has a notice | **Weaker, with [reason](bugs/ferries-3.md).** The script of sniffs-6 passes only for that notice. It is back as two-ways-back, and takes no notice for an excuse |
+
+The scripts of the ids that left the known issues were run as they were at 77dec31d, but for the two large ones of brinks-3, and none showed its bug. That of tails-13 could not tell, and passes as it is now. Many pass by a notice, where the lines or events are gone. tails-22 has only a benchmark.
 
 ### Scripts in `fixed.txt` that could fail by chance
 
