@@ -221,7 +221,7 @@ func (f *pageFiller) fill(request *LeasesRequest, next *lease.Page) error {
 // add returns how many of some sorted addresses it has added: the first of them, and all unless it may stop.
 func (f *pageFiller) add(addresses []address.Address, from func(address.Address) hop.Time, until hop.Time, mayStop bool) (n int, err error) {
 	err = f.table.Tenures(addresses, from, until, pageRecords, func(a address.Address, tenures []lease.Tenure) bool {
-		if slices.ContainsFunc(f.ranges, func(r heldRange) bool { return r.Address == a }) {
+		if f.ranges.has(a) {
 			tenures = withoutGaps(tenures, from(a))
 		}
 		// A range that has changed hands has its other holder's copy too, which that one speaks for.

@@ -320,7 +320,11 @@ func (r *round) copyPage(table *lease.Table, request *LeasesRequest, page *Lease
 	ranges, had := page.held(), map[address.Address]bool{}
 	for _, a := range page.Addresses {
 		if ranges.hold(a.Address) {
-			if r.copyAddress(table, a, max(a.From, since, min(from, table.Horizon()))); len(request.Also) > 0 {
+			changed := max(a.From, since, min(from, table.Horizon()))
+			if ranges.has(a.Address) && r.staysNobodys(table, a, changed) {
+				changed = max(changed, r.copy.Progress)
+			}
+			if r.copyAddress(table, a, changed); len(request.Also) > 0 {
 				had[a.Address] = true
 			}
 		}
@@ -330,6 +334,13 @@ func (r *round) copyPage(table *lease.Table, request *LeasesRequest, page *Lease
 			r.copyAddress(table, AddressTenures{Address: a}, from)
 		}
 	}
+}
+
+// staysNobodys reports whether neither the copy nor a page gives one of the peer's whole ranges an owner. The peer leaves out the times that another holder
+// speaks for, as it learns of them. That is no lease's change, and so must not come too late.
+func (r *round) staysNobodys(table *lease.Table, a AddressTenures, from hop.Time) bool {
+	return !slices.ContainsFunc(a.Tenures, func(t lease.Tenure) bool { return t.Service != api.Unattributed || t.Reserved }) &&
+		!slices.ContainsFunc(table.ClaimsOn(r.source, a.Address, from), func(c api.Claim) bool { return c.Service != r.source })
 }
 
 func (r *round) copyAddress(table *lease.Table, a AddressTenures, from hop.Time) {

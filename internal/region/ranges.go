@@ -32,6 +32,11 @@ func (all heldRanges) until(a address.Address) (until hop.Time) {
 
 func (all heldRanges) hold(a address.Address) bool { return all.until(a) != 0 }
 
+// has reports whether an address is one of them, whole.
+func (all heldRanges) has(a address.Address) bool {
+	return slices.ContainsFunc(all, func(r heldRange) bool { return r.Address == a })
+}
+
 func (all heldRanges) addresses(yield func(address.Address) bool) {
 	for _, r := range all {
 		if !yield(r.Address) {
