@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -102,7 +103,7 @@ func tryListening(addrs []string) error {
 		if err != nil {
 			return err
 		}
-		listener.Close()
+		stopListening(listener.(*net.TCPListener))
 	}
 	return nil
 }
@@ -118,4 +119,12 @@ func addresses(firstPort, n int) []string {
 		addrs[i] = loopback(firstPort + i)
 	}
 	return addrs
+}
+
+// stopListening frees a port at once. Closing alone would not, if a process that is just starting shares the socket until its exec.
+func stopListening(listener *net.TCPListener) {
+	if raw, err := listener.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_RDWR) }) // Only Linux allows that.
+	}
+	listener.Close()
 }
